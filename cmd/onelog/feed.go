@@ -11,6 +11,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/backup"
+	"github.com/dorellpay/onelog/internal/feed"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -27,6 +29,10 @@ type feedCommand struct {
 	cursorPath string
 	timeout    time.Duration
 	output     feedOutput
+
+	archivePath, sourcePath string
+	location                *locationFlags
+	since, until            time.Time
 }
 
 func newFeedCommand() *cobra.Command {
@@ -35,7 +41,10 @@ func newFeedCommand() *cobra.Command {
 		Short: "Print every committed change as JSON Lines",
 		Long: `Print one line for each committed request and shard, in order per partition key, until stopped.
 About once a second, a line {"cut": ...} says that the lines so far are a state that the cluster had.
-Without a cursor, the feed starts now. It continues by itself when nodes fail.`,
+Without a cursor, the feed starts now. It continues by itself when nodes fail.
+
+With --source, the changes are those of an archive, from the cursor or --since on, and no cluster is needed.
+` + locationHelp,
 		Example: "  onelog feed --cursor-file feed.cursor --from-snapshot >> changes.jsonl\n  onelog feed --prefix '{acct:7}/'",
 		Args:    cobra.NoArgs,
 	}}
@@ -50,20 +59,41 @@ Without a cursor, the feed starts now. It continues by itself when nodes fail.`,
 	set.BoolVar(&f.output.printsCursors, "print-cursors", false, `print a line with a "cursor" after each batch, for a reader that stores it with the changes`)
 	set.BoolVar(&f.output.endsAtCut, "until-cut", false, "exit after the first cut")
 	set.DurationVar(&f.timeout, "timeout", time.Minute, "how long to try while no node serves the feed")
+	set.StringVar(&f.archivePath, "archive", "", "read from this archive what the nodes no longer have")
+	set.StringVar(&f.sourcePath, "source", "", "read only from this archive, and exit at its end")
+	set.Var((*timeValue)(&f.since), "since", "with --source and no cursor, start at the last restore point at or before this time")
+	f.location = newLocationFlags(f.Command)
+	addUntilFlag(f.Command, &f.until)
 	f.MarkFlagsMutuallyExclusive("cursor", "cursor-file")
+	f.MarkFlagsMutuallyExclusive("source", "archive")
+	f.MarkFlagsMutuallyExclusive("source", "from-snapshot")
 	f.RunE = func(*cobra.Command, []string) error { return f.runFeed() }
 	return f.Command
 }
 
-func (f *feedCommand) runFeed() (err error) {
+func (f *feedCommand) checkFlags() error {
+	// An unset variable would otherwise skip to the present.
+	for _, name := range []string{"cursor", "cursor-file", "archive", "source"} {
+		if flag := f.Flags().Lookup(name); flag.Changed && flag.Value.String() == "" {
+			return fmt.Errorf("--%s is empty", name)
+		}
+	}
 	switch {
 	case f.timeout <= 0:
 		return fmt.Errorf("--timeout is %s, expected a positive duration", f.timeout)
 	case f.options.ConsumerCount == 0:
 		return errors.New("--consumer-count is 0, expected at least 1")
-	case f.Flags().Changed("cursor") && f.options.Cursor == "", f.Flags().Changed("cursor-file") && f.cursorPath == "":
-		// An unset variable would otherwise skip to the present.
-		return errors.New("--cursor or --cursor-file is empty: omit it to start now")
+	case f.sourcePath == "" && (!f.since.IsZero() || !f.until.IsZero()):
+		return errors.New("--since and --until need --source")
+	case f.sourcePath+f.archivePath == "" && f.Flags().Changed("identity"):
+		return errors.New("--identity needs --source or --archive")
+	}
+	return nil
+}
+
+func (f *feedCommand) runFeed() (err error) {
+	if err := f.checkFlags(); err != nil {
+		return err
 	}
 	f.output.writer, f.output.cursor = f.OutOrStdout(), f.options.Cursor
 	if f.cursorPath != "" {
@@ -72,11 +102,52 @@ func (f *feedCommand) runFeed() (err error) {
 		}
 		defer func() { err = errors.Join(err, f.output.closeCursorFile()) }()
 	}
-	err = f.readCluster(f.Context())
-	if errors.Is(err, errCutReached) || errors.Is(err, context.Canceled) && f.Context().Err() != nil && !f.output.endsAtCut {
+	err = f.readChanges(f.Context())
+	isEndless := !f.output.endsAtCut && f.sourcePath == ""
+	if errors.Is(err, errCutReached) || isEndless && errors.Is(err, context.Canceled) && f.Context().Err() != nil {
 		return nil
 	}
 	return err
+}
+
+func (f *feedCommand) readChanges(ctx context.Context) error {
+	if f.sourcePath+f.archivePath == "" {
+		return f.readCluster(ctx)
+	}
+	source, err := f.location.getDirectory(f.sourcePath + f.archivePath)
+	switch {
+	case err != nil:
+		return err
+	case f.sourcePath != "" && f.output.cursor == "" && f.since.IsZero():
+		return errors.New("--source needs --since or a cursor")
+	case f.sourcePath != "":
+		return f.readArchive(ctx, source)
+	}
+	// A wrong location should not show only when the consumer is behind.
+	if _, _, err := source.FindCut(ctx, time.Time{}); err != nil {
+		return err
+	}
+	for {
+		err := f.readCluster(ctx)
+		if !errors.Is(err, client.ErrCursorExpired) {
+			return err
+		}
+		expiredCursor := f.output.cursor
+		if err := f.readArchive(ctx, source); err != nil {
+			return err
+		}
+		if f.output.cursor == expiredCursor {
+			return fmt.Errorf("%s ends before the cursor; check that onelog archive is running: %w", source.Path, err)
+		}
+	}
+}
+
+// readArchive continues after the output's cursor.
+func (f *feedCommand) readArchive(ctx context.Context, source backup.Directory) error {
+	consumer := feed.Consumer{Send: f.output.printBatch, Request: &onelogv1.ChangesRequest{
+		Prefix: []byte(f.options.Prefix), Cursor: f.output.cursor, ConsumerIndex: f.options.ConsumerIndex, ConsumerCount: f.options.ConsumerCount,
+	}}
+	return feed.Replay(ctx, source, consumer, f.since, f.until)
 }
 
 // readCluster continues after the output's cursor.

@@ -81,7 +81,7 @@ func (b *segmentBuilder) endsAtCut(cut *cluster.Cut) bool {
 func (b *segmentBuilder) sealSegment(cut *cluster.Cut) sealedSegment {
 	sealed := sealedSegment{Segment: archive.Segment{Header: b.header, Body: &nodev1.SegmentBody{}}}
 	if b.endsAtCut(cut) {
-		sealed.cutTime = time.UnixMilli(int64(cut.ClusterTimeMs)).UTC()
+		sealed.cutTime, b.header.HasWholeTransactions = time.UnixMilli(int64(cut.ClusterTimeMs)).UTC(), !cut.HasPartialTransactions
 	}
 	for _, shardID := range slices.Sorted(maps.Keys(b.entries)) {
 		sealed.Body.Shards = append(sealed.Body.Shards, &nodev1.SegmentBody_Shard{

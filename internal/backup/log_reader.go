@@ -181,7 +181,9 @@ func (r *LogReader) convertSegment(segment archive.Segment) (*logreader.Batch, e
 		cutTime, isCut = time.UnixMilli(int64(header.PointTimeMs)), true
 	}
 	if isCut && isAtEnd {
-		r.cut = &cluster.Cut{Positions: listPositions(header.Ranges), ClusterTimeMs: uint64(cutTime.UnixMilli())}
+		r.cut = &cluster.Cut{
+			Positions: listPositions(header.Ranges), ClusterTimeMs: uint64(cutTime.UnixMilli()), HasPartialTransactions: !header.HasWholeTransactions,
+		}
 	}
 	return batch, nil
 }

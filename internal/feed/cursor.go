@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"slices"
 	"strings"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
@@ -77,6 +78,13 @@ func (c *cursor) isAtCut(positions []*nodev1.CutPosition) bool {
 		}
 	}
 	return true
+}
+
+// hasReached takes positions by shard ID.
+func (c *cursor) hasReached(positions []*nodev1.CutPosition) bool {
+	return !slices.ContainsFunc(c.listPositions(), func(position *nodev1.CutPosition) bool {
+		return position.HistoryNumber != positions[position.ShardId].HistoryNumber || position.Index < positions[position.ShardId].Index
+	})
 }
 
 // encode returns text that needs no escaping in a URL, in JSON or in a shell. It names the first shard by its slot.

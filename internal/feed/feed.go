@@ -141,13 +141,8 @@ func (s *stream) getReaderID() uint64 {
 	return max(xxhash.Sum64(append(identity, s.consumer.Name...)), 1)
 }
 
-// BatchReader is a logreader.Reader, or a reader of an archive.
-type BatchReader interface {
-	Read(ctx context.Context) (*logreader.Batch, error)
-}
-
 // copyEntries always returns an error.
-func (s *stream) copyEntries(ctx context.Context, reader BatchReader) error {
+func (s *stream) copyEntries(ctx context.Context, reader *logreader.Reader) error {
 	for {
 		batch, err := reader.Read(ctx)
 		if err == nil {

@@ -312,8 +312,10 @@ type SegmentHeader struct {
 	PointSequence uint64 `protobuf:"varint,4,opt,name=point_sequence,json=pointSequence,proto3" json:"point_sequence,omitempty"`
 	PointTimeMs   uint64 `protobuf:"varint,5,opt,name=point_time_ms,json=pointTimeMs,proto3" json:"point_time_ms,omitempty"`
 	BodySha256    []byte `protobuf:"bytes,6,opt,name=body_sha256,json=bodySha256,proto3" json:"body_sha256,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The segment ends at a cut that has each transaction whole or not at all.
+	HasWholeTransactions bool `protobuf:"varint,7,opt,name=has_whole_transactions,json=hasWholeTransactions,proto3" json:"has_whole_transactions,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *SegmentHeader) Reset() {
@@ -386,6 +388,13 @@ func (x *SegmentHeader) GetBodySha256() []byte {
 		return x.BodySha256
 	}
 	return nil
+}
+
+func (x *SegmentHeader) GetHasWholeTransactions() bool {
+	if x != nil {
+		return x.HasWholeTransactions
+	}
+	return false
 }
 
 // LogRange states that the segments have had each entry of one history in (start_index, last_index].
@@ -660,7 +669,7 @@ const file_onelog_node_v1_archive_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1d\n" +
 	"\n" +
 	"shard_file\x18\x02 \x01(\fR\tshardFile\x12*\n" +
-	"\x11finished_shard_id\x18\x03 \x01(\rR\x0ffinishedShardId\"\xe8\x01\n" +
+	"\x11finished_shard_id\x18\x03 \x01(\rR\x0ffinishedShardId\"\x9e\x02\n" +
 	"\rSegmentHeader\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\x06R\tarchiveId\x12\x1a\n" +
@@ -669,7 +678,8 @@ const file_onelog_node_v1_archive_proto_rawDesc = "" +
 	"\x0epoint_sequence\x18\x04 \x01(\x04R\rpointSequence\x12\"\n" +
 	"\rpoint_time_ms\x18\x05 \x01(\x04R\vpointTimeMs\x12\x1f\n" +
 	"\vbody_sha256\x18\x06 \x01(\fR\n" +
-	"bodySha256\"\xb3\x01\n" +
+	"bodySha256\x124\n" +
+	"\x16has_whole_transactions\x18\a \x01(\bR\x14hasWholeTransactions\"\xb3\x01\n" +
 	"\bLogRange\x12%\n" +
 	"\x0ehistory_number\x18\x01 \x01(\x06R\rhistoryNumber\x12\x1f\n" +
 	"\vstart_index\x18\x02 \x01(\x04R\n" +

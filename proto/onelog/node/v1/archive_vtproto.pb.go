@@ -150,6 +150,7 @@ func (m *SegmentHeader) CloneVT() *SegmentHeader {
 	r.Sequence = m.Sequence
 	r.PointSequence = m.PointSequence
 	r.PointTimeMs = m.PointTimeMs
+	r.HasWholeTransactions = m.HasWholeTransactions
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*LogRange, len(rhs))
 		for k, v := range rhs {
@@ -426,6 +427,9 @@ func (this *SegmentHeader) EqualVT(that *SegmentHeader) bool {
 		return false
 	}
 	if string(this.BodySha256) != string(that.BodySha256) {
+		return false
+	}
+	if this.HasWholeTransactions != that.HasWholeTransactions {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -855,6 +859,16 @@ func (m *SegmentHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasWholeTransactions {
+		i--
+		if m.HasWholeTransactions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.BodySha256) > 0 {
 		i -= len(m.BodySha256)
 		copy(dAtA[i:], m.BodySha256)
@@ -1204,6 +1218,9 @@ func (m *SegmentHeader) SizeVT() (n int) {
 	l = len(m.BodySha256)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasWholeTransactions {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2211,6 +2228,26 @@ func (m *SegmentHeader) UnmarshalVT(dAtA []byte) error {
 				m.BodySha256 = []byte{}
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasWholeTransactions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasWholeTransactions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3524,6 +3561,26 @@ func (m *SegmentHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.BodySha256 = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasWholeTransactions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasWholeTransactions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

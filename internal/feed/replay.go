@@ -1,0 +1,71 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/archive"
+	"github.com/dorellpay/onelog/internal/backup"
+	"github.com/dorellpay/onelog/internal/logreader"
+)
+
+// Replay sends the feed from an archive, and needs no cluster. It begins at the consumer's cursor, or without one at the
+// last restore point up to since. It ends at the last restore point up to until, or with a zero until at the archive's end.
+func Replay(ctx context.Context, source backup.Directory, consumer Consumer, since, until time.Time) error {
+	if !until.IsZero() && until.Before(since) {
+		return newFailure(CodeInvalid, "the end %s is before the start %s", archive.FormatTime(until), archive.FormatTime(since))
+	}
+	manifest, first, err := source.FindCut(ctx, since)
+	if err != nil {
+		return err
+	}
+	s, err := newStream(consumer, manifest.ClusterID, uint32(len(manifest.Shards)))
+	if err != nil {
+		return err
+	}
+	if consumer.Request.Cursor == "" {
+		s.moveToCut(first.Positions)
+	}
+	reader, err := source.OpenLog(ctx, s.cursor.listPositions())
+	if err != nil {
+		return describeArchiveError(source, err)
+	}
+	defer reader.Close()
+	if !until.IsZero() {
+		_, last, err := source.FindCut(ctx, until)
+		if err != nil {
+			return err
+		}
+		until = time.UnixMilli(int64(last.ClusterTimeMs))
+		if s.cursor.hasReached(last.Positions) {
+			return s.sendBatch(nil, nil)
+		}
+	}
+	for {
+		batch, err := reader.Read(ctx)
+		if errors.Is(err, io.EOF) {
+			break
+		} else if err != nil {
+			return describeArchiveError(source, err)
+		}
+		if err := s.sendEntries(batch); err != nil {
+			return err
+		}
+		if batch.Cut != nil && !until.IsZero() && int64(batch.Cut.ClusterTimeMs) >= until.UnixMilli() {
+			break
+		}
+	}
+	// The last entries may have had no change to send.
+	return s.sendBatch(nil, nil)
+}
+
+func describeArchiveError(source backup.Directory, err error) error {
+	if errors.Is(err, logreader.ErrTruncated) {
+		lost, _ := errors.AsType[*logreader.ShardError](err)
+		return newFailure(CodeCursorExpired, "%s lacks the entry of shard %d after index %d; start from a snapshot", source.Path, lost.ShardID, lost.Index)
+	}
+	return fmt.Errorf("read %s: %w", source.Path, convertShardError(err))
+}
