@@ -31,10 +31,11 @@ type descriptor struct {
 	output byteQueue
 }
 
-// transferBytes bypasses the scheduler, because the descriptors do not block.
-func transferBytes(call uintptr, fd int, buffer []byte) (int, unix.Errno) {
+// transferBytes bypasses the scheduler, because the descriptors do not block. The calls
+// for sockets skip the file system's layer, and raise no SIGPIPE in a program that embeds the client.
+func transferBytes(call uintptr, fd int, buffer []byte, flags uintptr) (int, unix.Errno) {
 	for {
-		size, _, errno := unix.RawSyscall(call, uintptr(fd), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)))
+		size, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), flags, 0, 0)
 		if errno != unix.EINTR {
 			return int(size), errno
 		}
@@ -45,7 +46,7 @@ func (d *descriptor) Read(buffer []byte) (int, error) {
 	if d.readQuota <= 0 {
 		return 0, errWouldBlock
 	}
-	switch size, errno := transferBytes(unix.SYS_READ, d.fd, buffer); {
+	switch size, errno := transferBytes(unix.SYS_RECVFROM, d.fd, buffer, 0); {
 	case errno == unix.EAGAIN:
 		return 0, errWouldBlock
 	case errno != 0:
@@ -78,7 +79,7 @@ func (d *descriptor) flushOutput() (isBlocked bool, err error) {
 	if len(output) == 0 {
 		return false, nil
 	}
-	size, errno := transferBytes(unix.SYS_WRITE, d.fd, output)
+	size, errno := transferBytes(unix.SYS_SENDTO, d.fd, output, unix.MSG_NOSIGNAL)
 	if errno == unix.EAGAIN {
 		size = 0
 	} else if errno != 0 {

@@ -56,7 +56,7 @@ func (p *poller) interrupt() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	one := [8]byte{1}
-	_, _ = transferBytes(unix.SYS_WRITE, p.eventFD, one[:])
+	_, _ = transferBytes(unix.SYS_WRITE, p.eventFD, one[:], 0)
 }
 
 // waitForEvents returns the number of events.

@@ -177,7 +177,9 @@ func (f *framedConnection) reportProgress() {
 }
 
 func (f *framedConnection) finishMessage() {
-	f.inputTimer.Stop()
+	if f.inputBytes > 0 {
+		f.inputTimer.Stop()
+	}
 	messageBytes, totalBytes, err := measureMessage(f.message, &f.batch)
 	if err != nil {
 		f.endInput(err)
