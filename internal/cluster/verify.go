@@ -8,6 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/retry"
@@ -55,6 +58,8 @@ type Verification struct {
 	Verdict  Verdict           `json:"verdict"`
 	Replicas []ReplicaChecksum `json:"replicas"`
 	Error    string            `json:"error,omitempty"`
+	// refusal is set if the caller may not verify any shard.
+	refusal error
 }
 
 // VerifyShards calls VerifyShard for distinct shards, one at a time per node. Once it has
@@ -73,10 +78,10 @@ func (c *Client) VerifyShards(ctx context.Context, shardIDs []uint32, onProgress
 		result := &results[slices.Index(shardIDs, shardID)]
 		if survey := surveyAfterTimeout.Load(); survey != nil && isWaitingForLeader(&survey.Shards[shardID]) {
 			*result = Verification{ShardID: shardID, Verdict: VerdictIncomplete, Error: fmt.Sprintf("shard %d has no reachable leader", shardID)}
-		} else if *result = c.VerifyShard(ctx, shardID); result.Verdict == VerdictIncomplete && result.Error != "" {
+		} else if *result = c.VerifyShard(ctx, shardID); result.refusal == nil && result.Verdict == VerdictIncomplete && result.Error != "" {
 			surveyAfterTimeout.Store(c.TakeSurvey(ctx))
 		}
-		return nil
+		return result.refusal
 	})
 	return results, err
 }
@@ -126,6 +131,8 @@ func (c *Client) compareReplicas(ctx context.Context, shardID uint32) Verificati
 	if err != nil {
 		if result.Error = err.Error(); errors.Is(err, errDiverged) {
 			result.Verdict = VerdictDivergent
+		} else if status.Code(err) == codes.PermissionDenied {
+			result.refusal = fmt.Errorf("verify writes a log entry and may replace a replica: %w", err)
 		}
 		return result
 	}

@@ -42,7 +42,7 @@ func (c *Cut) AddShard(shardID uint32, state *nodev1.AppliedState) {
 // IsCommitted reports whether a shard of the cut has a decision that lists intent.
 func (c *Cut) IsCommitted(intent *nodev1.Intent) bool {
 	return slices.ContainsFunc(c.decisions[intent.AttemptId].GetParts(), func(part *nodev1.Decision_Part) bool {
-		return part.IntentId == intent.Id && len(intent.Writes) > 0 && part.Slot == uint32(keyspace.GetSlot(intent.Writes[0].Key))
+		return len(intent.Writes) > 0 && part.NamesIntent(uint32(keyspace.GetSlot(intent.Writes[0].Key)), intent.Id)
 	})
 }
 

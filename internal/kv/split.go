@@ -62,8 +62,9 @@ func (s Split) ConvertState(parent *nodev1.AppliedState) *nodev1.AppliedState {
 		var parts []*nodev1.Decision_Part
 		for _, part := range decision.Parts {
 			firstChildID := (keyspace.GetShard(uint16(part.Slot), s.ParentCount)-1)*childCount + 1
-			for offset := range childCount {
-				parts = append(parts, &nodev1.Decision_Part{Slot: uint32(keyspace.GetFirstSlot(firstChildID+offset, s.ShardCount)), IntentId: part.IntentId})
+			for childID := firstChildID; childID < firstChildID+childCount; childID++ {
+				first, end := keyspace.GetFirstSlot(childID, s.ShardCount), keyspace.GetFirstSlot(childID+1, s.ShardCount)
+				parts = append(parts, &nodev1.Decision_Part{Slot: uint32(first), LastSlot: uint32(end - 1), IntentId: part.IntentId})
 			}
 		}
 		decision.Parts = parts

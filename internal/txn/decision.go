@@ -24,7 +24,7 @@ type decision struct {
 }
 
 func (d *decision) listsIntent(query *onelogv1.Step) bool {
-	return slices.ContainsFunc(d.parts, func(p *nodev1.Decision_Part) bool { return p.Slot == query.SenderSlot && p.IntentId == query.IntentId })
+	return slices.ContainsFunc(d.parts, func(p *nodev1.Decision_Part) bool { return p.NamesIntent(query.SenderSlot, query.IntentId) })
 }
 
 // commit is the message for one part of a decision.

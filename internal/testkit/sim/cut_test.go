@@ -22,6 +22,7 @@ import (
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -89,17 +90,33 @@ func newBackupDirectory() backup.Directory {
 	return backup.Directory{FS: simdisk.New(1).Mount(), Path: "/"}
 }
 
-// readDataRecords replays the restore point that until selects, in runs of about one segment.
+// readDataRecords reads the restore point that until selects.
 func (s *simulation) readDataRecords(directory backup.Directory, until time.Time) map[string]string {
-	records, options := make(map[string]string), backup.NewReplayOptions("")
+	opened, point, err := directory.FindPoint(s.ctx, until)
+	if !assert.NoError(s.t, err) {
+		return nil
+	}
+	return s.readPoint(opened, point)
+}
+
+// readPoint writes a run for each segment, and completes the decided transactions.
+func (s *simulation) readPoint(opened *archive.Archive, point *archive.Manifest) map[string]string {
+	records, options, cut := make(map[string]string), backup.NewReplayOptions(""), kv.NewCut()
 	options.MemoryBytes = 1
-	source, err := directory.OpenSource(s.ctx, until, options)
+	source, err := opened.Replay(s.ctx, point, s.listDataShards(), options)
 	if !assert.NoError(s.t, err) {
 		return nil
 	}
 	defer source.Close()
 	for _, shard := range s.listDataShards() {
-		assert.NoError(s.t, backup.VisitRecords(s.ctx, source, shard, func(uint64) error { return nil }, newRecordCollector(records)))
+		state, err := source.ReadState(s.ctx, shard)
+		assert.NoError(s.t, err)
+		cut.AddShard(shard, state)
+	}
+	for _, shard := range s.listDataShards() {
+		assert.NoError(s.t, cut.VisitRecords(shard, 0, func(visit kv.RecordVisitor) error {
+			return backup.VisitRecords(s.ctx, source, shard, func(uint64) error { return nil }, visit)
+		}, newRecordCollector(records)))
 	}
 	return records
 }

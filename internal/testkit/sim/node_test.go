@@ -154,6 +154,7 @@ func (n *simNode) newConfig(current *process) daemon.Config {
 			MemoryBudget: options.memoryBudget, MemtableBudget: options.memtableBudget, LogSegmentSize: options.segmentSize,
 			LogReplayBudget: options.replayBudget, LogRetentionBudget: options.retentionBudget,
 			SnapshotRate: options.snapshotRate, ChecksumRate: options.snapshotRate,
+			BackupLocation: options.backupLocation, BackupFS: options.backupFS,
 			WorkerCount: options.workerCount, EngineTuning: options.engineTuning,
 			HoldFlush: func(shard uint32) bool {
 				// This runs on a worker, so a sleep acts like a descheduled thread.

@@ -24,6 +24,7 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/priority"
 	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/storage/marker"
 	"github.com/dorellpay/onelog/internal/testkit/history"
@@ -72,6 +73,9 @@ type options struct {
 	keepsMarkers, checksLogBudgets      bool
 	engineTuning                        engine.Tuning
 	workload                            history.Config
+	// backupFS is shared by all nodes.
+	backupLocation string
+	backupFS       disk.FS
 }
 
 // newOptions returns five nodes that each hold every shard, with budgets that

@@ -503,8 +503,10 @@ func (x *Intent_Write) GetMax() int64 {
 type Decision_Part struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// That of the first key of the intent.
-	Slot          uint32 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
-	IntentId      uint64 `protobuf:"varint,2,opt,name=intent_id,json=intentId,proto3" json:"intent_id,omitempty"`
+	Slot     uint32 `protobuf:"varint,1,opt,name=slot,proto3" json:"slot,omitempty"`
+	IntentId uint64 `protobuf:"varint,2,opt,name=intent_id,json=intentId,proto3" json:"intent_id,omitempty"`
+	// Set by a restore that multiplies the shards. The first key then has any slot from slot to this one.
+	LastSlot      uint32 `protobuf:"varint,3,opt,name=last_slot,json=lastSlot,proto3" json:"last_slot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -553,6 +555,13 @@ func (x *Decision_Part) GetIntentId() uint64 {
 	return 0
 }
 
+func (x *Decision_Part) GetLastSlot() uint32 {
+	if x != nil {
+		return x.LastSlot
+	}
+	return 0
+}
+
 var File_onelog_node_v1_effect_proto protoreflect.FileDescriptor
 
 const file_onelog_node_v1_effect_proto_rawDesc = "" +
@@ -579,15 +588,16 @@ const file_onelog_node_v1_effect_proto_rawDesc = "" +
 	"\vMODE_SHARED\x10\x00\x12\x12\n" +
 	"\x0eMODE_EXCLUSIVE\x10\x01\x12\x0f\n" +
 	"\vMODE_ESCROW\x10\x02\x12\x17\n" +
-	"\x13MODE_EXCLUSIVE_READ\x10\x03\"\xb4\x01\n" +
+	"\x13MODE_EXCLUSIVE_READ\x10\x03\"\xd1\x01\n" +
 	"\bDecision\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x01 \x01(\x06R\tattemptId\x12\x1b\n" +
 	"\thome_slot\x18\x02 \x01(\rR\bhomeSlot\x123\n" +
-	"\x05parts\x18\x03 \x03(\v2\x1d.onelog.node.v1.Decision.PartR\x05parts\x1a7\n" +
+	"\x05parts\x18\x03 \x03(\v2\x1d.onelog.node.v1.Decision.PartR\x05parts\x1aT\n" +
 	"\x04Part\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1b\n" +
-	"\tintent_id\x18\x02 \x01(\x04R\bintentId\"X\n" +
+	"\tintent_id\x18\x02 \x01(\x04R\bintentId\x12\x1b\n" +
+	"\tlast_slot\x18\x03 \x01(\rR\blastSlot\"X\n" +
 	"\x0eRequestSummary\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x03 \x01(\x06R\tattemptId\x12\x1b\n" +

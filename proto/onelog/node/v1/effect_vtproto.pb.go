@@ -91,6 +91,7 @@ func (m *Decision_Part) CloneVT() *Decision_Part {
 	r := new(Decision_Part)
 	r.Slot = m.Slot
 	r.IntentId = m.IntentId
+	r.LastSlot = m.LastSlot
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -283,6 +284,9 @@ func (this *Decision_Part) EqualVT(that *Decision_Part) bool {
 		return false
 	}
 	if this.IntentId != that.IntentId {
+		return false
+	}
+	if this.LastSlot != that.LastSlot {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -580,6 +584,11 @@ func (m *Decision_Part) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastSlot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastSlot))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.IntentId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IntentId))
 		i--
@@ -873,6 +882,9 @@ func (m *Decision_Part) SizeVT() (n int) {
 	}
 	if m.IntentId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IntentId))
+	}
+	if m.LastSlot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastSlot))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1392,6 +1404,25 @@ func (m *Decision_Part) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IntentId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSlot", wireType)
+			}
+			m.LastSlot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastSlot |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2299,6 +2330,25 @@ func (m *Decision_Part) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IntentId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastSlot", wireType)
+			}
+			m.LastSlot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastSlot |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

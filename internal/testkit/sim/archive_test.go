@@ -1,0 +1,488 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/archive"
+	"github.com/dorellpay/onelog/internal/backup"
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/kv"
+	"github.com/dorellpay/onelog/internal/logreader"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// maxPointAge is the promised bound on the data at risk.
+const maxPointAge = 5 * time.Second
+
+// shareArchive lets the nodes write their own parts to the returned directory.
+func (o *options) shareArchive() backup.Directory {
+	o.backupLocation, o.backupFS = "/shared", simdisk.New(1).Mount()
+	return backup.Directory{FS: o.backupFS, Path: "/shared/archive"}
+}
+
+// archiveRun is one process of the archive command.
+type archiveRun struct {
+	*simulation
+	stop        func()
+	pointTimeMs atomic.Int64
+}
+
+func (s *simulation) startArchive(directory backup.Directory, options backup.ArchiveOptions) *archiveRun {
+	return s.startArchiveWith(s.requireAdminClient(s.adminDialer.Dial), directory, options)
+}
+
+func (s *simulation) startArchiveWith(admin *cluster.Client, directory backup.Directory, options backup.ArchiveOptions) *archiveRun {
+	run := &archiveRun{simulation: s}
+	if options.BackupInterval == 0 {
+		options.BackupInterval = time.Hour
+	}
+	options.OnPoint = func(pointTime time.Time) { run.pointTimeMs.Store(pointTime.UnixMilli()) }
+	directory.Logger = s.log.newLogger("archive", &atomic.Bool{})
+	run.stop = runInBackground(cluster.WithRetryPolicy(s.ctx, cluster.RetryPolicy{Timeout: 5 * time.Second}), func(ctx context.Context) {
+		assert.NoError(s.t, backup.RunArchive(ctx, admin, directory, options))
+	})
+	return run
+}
+
+// waitForPoint returns the time of a restore point after the call. It needs correct clocks.
+func (r *archiveRun) waitForPoint(timeout time.Duration) time.Time {
+	startTime := time.Now()
+	r.waitUntil(timeout, "a new restore point", func() error {
+		if r.pointTimeMs.Load() <= startTime.Add(10*time.Millisecond).UnixMilli() {
+			return errors.New("the newest one is older")
+		}
+		return nil
+	})
+	return time.UnixMilli(r.pointTimeMs.Load())
+}
+
+// visitPoints passes the records of each restore point to visit, oldest first.
+func (s *simulation) visitPoints(directory backup.Directory, visit func(point *archive.Manifest, records map[string]string)) {
+	opened, err := directory.Open()
+	require.NoError(s.t, err)
+	spans, err := backup.Verify(s.ctx, directory, nil)
+	require.NoError(s.t, err)
+	for _, span := range spans {
+		for sequence := span.First.LastSegment; sequence <= span.Last.LastSegment; sequence++ {
+			header, err := opened.ReadHeader(s.ctx, span.First.ArchiveID, sequence)
+			require.NoError(s.t, err)
+			if point := span.First.AdvancePoint(header); point.LastSegment == sequence {
+				visit(point, s.readPoint(opened, point))
+			}
+		}
+	}
+}
+
+func countSteps(chains []*chain, records map[string]string) []int64 {
+	counts := make([]int64, len(chains))
+	for index, current := range chains {
+		for _, key := range current.keys {
+			counter, _ := strconv.ParseInt(records[string(key)], 10, 64)
+			counts[index] += counter
+		}
+	}
+	return counts
+}
+
+func (l *transactionLoad) checkMoney(records map[string]string) {
+	var totalBalance int
+	for _, tag := range l.tags {
+		balance, err := strconv.Atoi(records[tag+"balance"])
+		assert.NoError(l.t, err)
+		assert.GreaterOrEqual(l.t, balance, 0)
+		totalBalance += balance
+	}
+	assert.Equal(l.t, initialBalance*len(l.tags), totalBalance, "the sum of all balances")
+}
+
+// Two archivers share the destination. Each is killed at random, and the destination has outages and loses unsynced data.
+func TestArchive_HasOnlyPrefixesOfTheHistoryUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	seeds := []uint64{1, 2}
+	if *seedFlag != 0 {
+		seeds = []uint64{*seedFlag}
+	}
+	for _, seed := range seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			options, device := newCopysetOptions(), simdisk.New(seed)
+			options.seed, options.workload.GroupCount, options.retentionBudget = seed, 1, 4<<20
+			directory := backup.Directory{FS: device.Mount(), Path: "/shared/archive"}
+			if seed%2 == 1 {
+				options.backupLocation, options.backupFS = "/shared", directory.FS
+			}
+			runSimulation(t, options, func(s *simulation) {
+				s.requireSeveralLeaders()
+				load := s.startTransactions(8, 3, 60*time.Millisecond)
+				chains, stopChains := s.startChains()
+				defer stopChains()
+				admin, schedule := s.requireAdminClient(s.adminDialer.Dial), backup.ArchiveOptions{BackupInterval: 6 * time.Second}
+				first := s.startArchiveWith(admin, directory, schedule)
+				first.waitForPoint(recoveryTimeout)
+				first.stop()
+				var isFailing atomic.Bool
+				device.SetHook(func(operation simdisk.Operation) error {
+					if isFailing.Load() && operation.Kind != simdisk.KindRead && rand.IntN(4) == 0 && !isCalledFrom("loadState") && !isCalledFrom("CheckExclusive") {
+						return syscall.EIO
+					}
+					return nil
+				})
+				var stops []func()
+				for index := range uint64(2) {
+					random := rand.New(rand.NewPCG(seed, 100+index))
+					stops = append(stops, runInBackground(s.ctx, func(ctx context.Context) {
+						for clock.Sleep(ctx, drawDuration(random, 3*time.Second)) == nil {
+							run := s.startArchiveWith(admin, directory, schedule)
+							_ = clock.Sleep(ctx, drawDuration(random, 12*time.Second))
+							isFailing.Store(random.IntN(3) == 0)
+							_ = clock.Sleep(ctx, time.Second)
+							isFailing.Store(false)
+							run.stop()
+						}
+					}))
+				}
+				s.runFaultSchedule(rand.New(rand.NewPCG(seed, 0)))
+				for _, stop := range stops {
+					stop()
+				}
+				load.healAndCheck()
+				stopChains()
+				// The faults may have moved cluster time, so the last restore point is found by its content.
+				finalCounts, last := listStepCounts(chains), s.startArchiveWith(admin, directory, backup.ArchiveOptions{})
+				s.waitUntil(recoveryTimeout, "a restore point with all steps", func() error {
+					time.Sleep(time.Second)
+					for index, count := range countSteps(chains, s.readDataRecords(directory, time.Time{})) {
+						if count < finalCounts[index] {
+							return fmt.Errorf("chain %d has %d steps, expected %d", index, count, finalCounts[index])
+						}
+					}
+					return nil
+				})
+				last.stop()
+				minCounts, pointCount := make([]int64, len(chains)), 0
+				s.visitPoints(directory, func(_ *archive.Manifest, records map[string]string) {
+					s.checkChainRecords(chains, records, minCounts, finalCounts)
+					load.checkMoney(records)
+					minCounts, pointCount = countSteps(chains, records), pointCount+1
+				})
+				s.t.Logf("checked %d restore points", pointCount)
+			})
+		})
+	}
+}
+
+func TestArchive_HasARecentPointForEachTimeWhileLeadersDieAndReplicasMove(t *testing.T) {
+	options := newCopysetOptions()
+	options.nodeCount, options.retentionBudget, options.workload.GroupCount = 7, 32<<20, 1
+	directory := options.shareArchive()
+	runScenario(t, options, func(s *simulation, leader *simNode, followers []*simNode) {
+		chains, stopChains := s.startChains()
+		defer stopChains()
+		admin, snapshotCount := s.requireSnapshotCounter()
+		run := s.startArchiveWith(admin, directory, backup.ArchiveOptions{})
+		run.waitForPoint(maxPointAge)
+		var times []time.Time
+		var counts [][]int64
+		const interval = 500 * time.Millisecond
+		stopSampling := runInBackground(s.ctx, func(ctx context.Context) {
+			for clock.Sleep(ctx, interval) == nil {
+				times, counts = append(times, time.Now()), append(counts, listStepCounts(chains))
+				if opened, err := directory.Open(); assert.NoError(s.t, err) {
+					point, err := opened.FindPoint(s.ctx, time.Time{})
+					assert.NoError(s.t, err)
+					assert.LessOrEqual(s.t, time.Since(point.CutTime), maxPointAge)
+				}
+			}
+		})
+		leader.crashProcess(simdisk.ProcessCrash)
+		time.Sleep(6 * time.Second)
+		leader.startProcess()
+		s.waitUntilHealthy()
+		run.stop()
+		time.Sleep(time.Second)
+		run = s.startArchiveWith(admin, directory, backup.ArchiveOptions{})
+		defer run.stop()
+		require.NoError(s.t, s.drainNode(time.Minute, followers[0]))
+		time.Sleep(6 * time.Second)
+		stopSampling()
+		stopChains()
+		const lagCount = int(maxPointAge / interval)
+		for index := lagCount; index < len(times); index += 3 {
+			s.checkChainRecords(chains, s.readDataRecords(directory, times[index]), counts[index-lagCount], counts[index])
+		}
+		spans, err := backup.Verify(s.ctx, directory, nil)
+		require.NoError(s.t, err)
+		require.Len(s.t, spans, 1)
+		require.Zero(s.t, snapshotCount.Load(), "snapshots through the command")
+	})
+}
+
+func TestArchive_StandsByUntilTheOtherProcessStops(t *testing.T) {
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		directory := newBackupDirectory()
+		runs := []*archiveRun{s.startArchive(directory, backup.ArchiveOptions{}), s.startArchive(directory, backup.ArchiveOptions{})}
+		for round := range 4 {
+			s.applyOnAny(newPut(s.getKey(testedShard, "key"), fmt.Sprint(round)), s.nodes...)
+			runs[0].waitForPoint(maxPointAge)
+			runs[round%2].stop()
+			runs[1-round%2].waitForPoint(maxPointAge)
+			require.Equal(s.t, fmt.Sprint(round), s.readDataRecords(directory, time.Time{})[string(s.getKey(testedShard, "key"))])
+			runs[round%2] = s.startArchive(directory, backup.ArchiveOptions{})
+		}
+		runs[0].stop()
+		runs[1].stop()
+		spans, err := backup.Verify(s.ctx, directory, nil)
+		require.NoError(s.t, err)
+		require.Len(s.t, spans, 1)
+	})
+}
+
+// readArchivedValues returns the values that the log after cut gives to key, and the error that ends it.
+func (s *simulation) readArchivedValues(directory backup.Directory, cut *cluster.Cut, key []byte) (values []string, cutCount int, _ error) {
+	reader, err := directory.OpenLog(s.ctx, cut.Positions)
+	require.NoError(s.t, err)
+	defer reader.Close()
+	for {
+		batch, err := reader.Read(s.ctx)
+		if err != nil {
+			return values, cutCount, err
+		} else if batch.Cut != nil {
+			cutCount++
+		}
+		for _, shard := range batch.Shards {
+			for _, entry := range shard.Entries {
+				require.NoError(s.t, kv.VisitChanges(entry, func(change kv.Change) {
+					if record, _ := keyspace.DecodeRecord(change.Record); string(change.Key[keyspace.PrefixSize:]) == string(key) {
+						values = append(values, string(record.Value))
+					}
+				}))
+			}
+		}
+	}
+}
+
+func TestArchive_ReportsAGapAndContinuesAfterIt(t *testing.T) {
+	// Each interruption runs after the value "before" and the value "lost" are archived.
+	for name, test := range map[string]struct {
+		interrupt     func(s *simulation, oldDisks []*simdisk.Disk)
+		isStopped     bool
+		expectedValue string
+		expectedError error
+	}{
+		"log_is_truncated": {isStopped: true, expectedValue: "lost", expectedError: logreader.ErrTruncated, interrupt: func(s *simulation, _ []*simdisk.Disk) {
+			const valueSize = 16 << 10
+			for range 4 * s.options.retentionBudget / valueSize {
+				s.applyOnAny(newPut(s.getKey(testedShard, "filler"), strings.Repeat("x", valueSize)), s.nodes...)
+				time.Sleep(10 * time.Millisecond)
+			}
+		}},
+		"recover": {expectedValue: "before", expectedError: logreader.ErrHistoryChanged, interrupt: func(s *simulation, oldDisks []*simdisk.Disk) {
+			s.crashNodes(simdisk.ProcessCrash, s.nodes...)
+			s.loseMajority(s.nodes[1:]...)
+			s.monitor.allowRecovery(s.nodes[0])
+			s.nodes[0].replaceDisk(oldDisks[0])
+			s.startNodes()
+			require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial)))
+		}},
+		"trust_disks": {expectedValue: "before", expectedError: logreader.ErrHistoryChanged, interrupt: func(s *simulation, oldDisks []*simdisk.Disk) {
+			s.crashNodes(simdisk.PowerLoss, s.nodes...)
+			s.monitor.allowRecovery(s.nodes...)
+			for index, machine := range s.nodes[:2] {
+				machine.replaceDisk(oldDisks[index])
+				machine.startProcess()
+			}
+			time.Sleep(3 * time.Second)
+			require.NoError(s.t, s.trustDisksUntilLed())
+			s.nodes[2].loseDisk()
+			s.nodes[2].startProcess()
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := newOptions()
+			options.nodeCount, options.replicaCount = 3, 3
+			directory := options.shareArchive()
+			runIdleCluster(t, options, func(s *simulation) {
+				key, run := s.getKey(testedShard, "key"), s.startArchive(directory, backup.ArchiveOptions{})
+				_, firstCut, err := directory.FindCut(s.ctx, run.waitForPoint(maxPointAge))
+				require.NoError(s.t, err)
+				s.applyOnAny(newPut(key, "before"), s.nodes...)
+				run.waitForPoint(maxPointAge)
+				var oldDisks []*simdisk.Disk
+				for _, machine := range s.nodes {
+					oldDisks = append(oldDisks, machine.getDisk().Clone())
+				}
+				s.applyOnAny(newPut(key, "lost"), s.nodes...)
+				lastTime := run.waitForPoint(maxPointAge)
+				if test.isStopped {
+					run.stop()
+				}
+				test.interrupt(s, oldDisks)
+				gapTime := time.Now()
+				if test.isStopped {
+					run = s.startArchive(directory, backup.ArchiveOptions{})
+				}
+				defer run.stop()
+				nextTime := run.waitForPoint(recoveryTimeout)
+
+				require.Equal(s.t, "lost", s.readDataRecords(directory, lastTime)[string(key)])
+				require.Equal(s.t, test.expectedValue, s.readDataRecords(directory, nextTime)[string(key)])
+				_, _, err = directory.FindPoint(s.ctx, lastTime.Add(gapTime.Sub(lastTime)/4))
+				require.ErrorContains(s.t, err, "has a gap")
+				require.ErrorContains(s.t, err, "--until "+archive.FormatTime(lastTime))
+				values, cutCount, err := s.readArchivedValues(directory, firstCut, key)
+				require.ErrorIs(s.t, err, test.expectedError)
+				require.Equal(s.t, []string{"before", "lost"}, values)
+				require.GreaterOrEqual(s.t, cutCount, 2)
+
+				_, nextCut, err := directory.FindCut(s.ctx, nextTime)
+				require.NoError(s.t, err)
+				s.applyOnAny(newPut(key, "after"), s.nodes...)
+				run.waitForPoint(recoveryTimeout)
+				require.Equal(s.t, "after", s.readDataRecords(directory, time.Time{})[string(key)])
+				values, _, err = s.readArchivedValues(directory, nextCut, key)
+				require.ErrorIs(s.t, err, io.EOF)
+				require.Equal(s.t, []string{"after"}, values)
+			})
+		})
+	}
+}
+
+func TestArchive_KeepsEveryPointOfItsRetentionAndDeletesTheRest(t *testing.T) {
+	const retention, interval = 10 * time.Second, 4 * time.Second
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		key, directory := s.getKey(testedShard, "key"), newBackupDirectory()
+		run := s.startArchive(directory, backup.ArchiveOptions{BackupInterval: interval, Retention: retention})
+		var times []time.Time
+		for index := range 40 {
+			s.applyOnAny(newPut(key, fmt.Sprint(index)), s.nodes...)
+			times = append(times, run.waitForPoint(maxPointAge))
+		}
+		run.stop()
+		for index, pointTime := range times {
+			if age := time.Since(pointTime); age <= retention {
+				require.Equal(s.t, fmt.Sprint(index), s.readDataRecords(directory, pointTime)[string(key)])
+			} else if age > retention+3*interval {
+				_, _, err := directory.FindPoint(s.ctx, pointTime)
+				require.ErrorContains(s.t, err, "has no restore point at or before")
+			}
+		}
+		spans, err := backup.Verify(s.ctx, directory, nil)
+		require.NoError(s.t, err)
+		segments, err := directory.FS.List("/log")
+		require.NoError(s.t, err)
+		require.Equal(s.t, fmt.Sprintf("%012d", spans[0].First.GetFirstSegment()), slices.Min(segments))
+		names, err := directory.FS.List("/")
+		require.NoError(s.t, err)
+		names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".snapshot") })
+		require.LessOrEqual(s.t, len(names), (len(spans)+1)*s.options.shardCount)
+	})
+}
+
+func TestFindPoint_ReportsAMissingSegmentAndOffersThePointBeforeIt(t *testing.T) {
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		directory := newBackupDirectory()
+		run := s.startArchive(directory, backup.ArchiveOptions{})
+		var times []time.Time
+		for range 8 {
+			times = append(times, run.waitForPoint(maxPointAge))
+		}
+		run.stop()
+		opened, missing, err := directory.FindPoint(s.ctx, times[4])
+		require.NoError(s.t, err)
+		require.NoError(s.t, directory.FS.Remove(fmt.Sprintf("/log/%012d", missing.LastSegment)))
+		for index, pointTime := range times {
+			_, point, err := directory.FindPoint(s.ctx, pointTime)
+			if err == nil {
+				require.True(s.t, point.CutTime.Equal(pointTime), "point %d", index)
+				err = opened.VerifyPart(s.ctx, point, 0, 1, func(uint32) {})
+			}
+			if index < 4 {
+				require.NoError(s.t, err)
+			} else {
+				require.ErrorIs(s.t, err, archive.ErrDamaged, "point %d", index)
+			}
+		}
+		_, _, err = directory.FindPoint(s.ctx, times[4])
+		require.ErrorContains(s.t, err, "--until "+archive.FormatTime(times[3]))
+		_, err = backup.Verify(s.ctx, directory, nil)
+		require.ErrorIs(s.t, err, archive.ErrDamaged)
+	})
+}
+
+func TestWriteSnapshot_RefusesEveryLocationButAnArchiveOfItsClusterBelowItsSetting(t *testing.T) {
+	options := newOptions()
+	directory := options.shareArchive()
+	runIdleCluster(t, options, func(s *simulation) {
+		admin := s.requireAdminClient(s.adminDialer.Dial)
+		createLabel := func(path string, clusterID uint64) uint64 {
+			opened, err := archive.Open(directory.FS, path, archive.Keys{})
+			require.NoError(s.t, err)
+			label, err := opened.CreateLabel(s.ctx, clusterID)
+			require.NoError(s.t, err)
+			return label.ArchiveID
+		}
+		clusterID := admin.GetTopology().ClusterId
+		ownID, outsideID := createLabel(directory.Path, clusterID), createLabel("/shared-not", clusterID)
+		for _, test := range []struct {
+			location, expectedRefusal string
+			archiveID                 uint64
+		}{
+			{"/shared-not", "its backup-location is /shared", outsideID},
+			{"/shared/../shared-not", "its backup-location is /shared", outsideID},
+			{"shared/archive", "its backup-location is /shared", ownID},
+			{"/shared/empty", "does not exist", ownID},
+			{"/shared/other", "another cluster", createLabel("/shared/other", clusterID+1)},
+			{directory.Path, "another archive", ownID + 1},
+			{directory.Path, "", ownID},
+		} {
+			stream, err := nodev1.NewArchiveClient(admin.GetConnection(s.nodes[0].getClientAddress())).WriteSnapshot(s.ctx, &nodev1.WriteSnapshotRequest{
+				Location: test.location, ArchiveId: test.archiveID, Position: &nodev1.CutPosition{ShardId: testedShard},
+			})
+			var last *nodev1.ArchiveProgress
+			for message := last; err == nil; message, err = stream.Recv() {
+				last = message
+			}
+			require.ErrorIs(s.t, err, io.EOF)
+			require.Contains(s.t, last.Refusal, test.expectedRefusal)
+			names, _ := directory.FS.List(test.location)
+			require.Equal(s.t, test.expectedRefusal == "", len(names) > 1, "%s has %v", test.location, names)
+		}
+	})
+}
+
+func TestExport_ThatFailsLeavesNoRetention(t *testing.T) {
+	options := newOptions()
+	options.retentionBudget = 64 << 20
+	runIdleCluster(t, options, func(s *simulation) {
+		time.Sleep(10 * time.Second)
+		ctx, interrupt := context.WithCancel(s.ctx)
+		defer interrupt()
+		_, err := backup.CopyAtCut(ctx, s.requireAdminClient(s.adminDialer.Dial), newBackupDirectory(), backup.CopyOptions{
+			IsTemporary: true, OnProgress: func(int, int) { interrupt() },
+		})
+		require.Error(s.t, err)
+		const valueSize = 16 << 10
+		for range 8 * options.replayBudget / valueSize {
+			s.applyOnAny(newPut(s.getKey(testedShard, "filler"), strings.Repeat("x", valueSize)), s.nodes...)
+			time.Sleep(20 * time.Millisecond)
+		}
+		require.Less(s.t, int64(s.nodes[0].requireStatus().LogBytes), 4*options.replayBudget)
+	})
+}
