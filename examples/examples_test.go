@@ -153,53 +153,29 @@ func TestStatement_ListsEachPostOnceAndNewestFirst(t *testing.T) {
 	b.requireOutput("-10 e1", statement, "list alice "+cursor)
 }
 
-func TestTransfer_MovesMoneyOnceWhenTheCallerCrashesAfterAnyStep(t *testing.T) {
+func TestTransfer_MovesMoneyOnceOrNotAtAll(t *testing.T) {
 	getShard := func(key string) uint32 { return keyspace.GetShard(keyspace.GetSlot([]byte(key)), shardCount) }
 	require.NotEqual(t, getShard("acct:alice"), getShard("acct:bob"))
 	b, transfer := startBank(t), buildExample(t, "transfer")
-	for step, pendingCount := range map[int]int{1: 1, 2: 1, 3: 0} {
-		b.requireError("crashed", transfer, fmt.Sprintf("-crash-after %d send alice bob recovered-%[1]d 10", step))
-		b.requireOutput(fmt.Sprint("recovered transfers: ", pendingCount), transfer, "recover alice")
-		b.requireError("crashed", transfer, fmt.Sprintf("-crash-after %d send alice bob repeated-%[1]d 1", step))
-		b.requireOutput("transferred", transfer, fmt.Sprintf("send alice bob repeated-%d 1", step))
-	}
-	b.requireError("crashed", transfer, "-crash-after 1 send alice bob concurrent 7")
+	b.RequireSuccess("put", "{acct:bob}/balance", "0")
+	b.RequireSuccess("put", "{acct:carol}/balance", "10.50")
 	var group sync.WaitGroup
-	for _, arguments := range []string{"recover alice", "recover alice", "send alice bob concurrent 7"} {
+	for range 3 {
 		group.Go(func() {
-			if output, err := b.runProgram(transfer, arguments); err != nil {
-				t.Errorf("%s: %v: %s", arguments, err, output)
+			if output, err := b.runProgram(transfer, "send alice bob t1 25"); err != nil {
+				t.Errorf("%v: %s", err, output)
 			}
 		})
 	}
 	group.Wait()
-	b.requireError("another destination or amount", transfer, "send alice bob concurrent 8")
-	b.requireError("insufficient funds", transfer, "send alice bob excessive 61")
-	b.requireOutput("recovered transfers: 0", transfer, "recover alice")
-	b.requireCounter(60, "{acct:alice}/balance")
-	b.requireCounter(40, "{acct:bob}/balance")
-}
-
-func TestTransfer_RefusesNamesThatItCannotRecordBeforeTheDebit(t *testing.T) {
-	b, transfer := startBank(t), buildExample(t, "transfer")
-	b.requireError("not UTF-8", transfer, "send alice m\xfcller t1 25")
-	b.requireError("not UTF-8", transfer, "send alice bob m\xe4rz 25")
-	b.requireError("partition key", transfer, "send alice alice}/pending/x t1 25")
-	b.requireError("the limit is 1024", transfer, "send alice bob "+strings.Repeat("x", 1000)+" 25")
-	b.requireCounter(100, "{acct:alice}/balance")
-}
-
-func TestTransfer_RefundsAnImpossibleCreditOnceAndRecoversLaterTransfers(t *testing.T) {
-	b, transfer := startBank(t), buildExample(t, "transfer")
-	b.RequireSuccess("put", "{acct:carol}/balance", "10.50")
-	b.RequireSuccess("put", "{acct:alice}/pending/t0", "damaged")
-	b.requireError("crashed", transfer, "-crash-after 1 send alice carol t1 5")
-	b.requireError("crashed", transfer, "-crash-after 1 send alice bob t2 25")
-	b.requireError("recovered transfers: 2", transfer, "recover alice")
-	b.requireError("which was returned", transfer, "send alice carol t3 5")
-	b.RequireSuccess("put", "{acct:carol}/balance", "10")
-	b.requireError("which was returned", transfer, "send alice carol t1 5")
-	b.requireCounter(75, "{acct:alice}/balance")
+	require.NoError(t, b.Kill(1))
+	b.requireOutput("transferred", transfer, "send alice bob t1 25")
+	b.requireError("other parameters", transfer, "send alice bob t1 26")
+	b.requireError("insufficient funds", transfer, "send alice bob t2 76")
+	b.requireError("does not exist", transfer, "send alice dave t3 5")
+	b.requireError("not a signed 64-bit decimal integer", transfer, "send alice carol t4 5")
+	b.requireError("partition key", transfer, "send alice alice}/x t5 5")
+	b.requireOutput("100", transfer, "sum alice bob")
 	b.requireCounter(25, "{acct:bob}/balance")
-	b.requireCounter(10, "{acct:carol}/balance")
+	require.Regexp(t, `^\S+\t\+25 t1\n$`, b.RequireSuccess("scan", "{acct:bob}/entries/"))
 }

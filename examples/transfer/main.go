@@ -1,17 +1,15 @@
-// Command transfer moves money between two shards, and survives its own crash.
+// Command transfer moves money between accounts in one transaction.
 //
-//	transfer [-crash-after STEP] send SOURCE DESTINATION TRANSFER_ID AMOUNT
-//	transfer recover SOURCE
+//	transfer send SOURCE DESTINATION TRANSFER_ID AMOUNT
+//	transfer sum ACCOUNT...
 package main
 
 import (
 	"cmp"
 	"context"
 	"errors"
-	"flag"
 	"fmt"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -20,18 +18,16 @@ import (
 )
 
 func main() {
-	crashStep := flag.Uint("crash-after", 0, "exit abruptly after this `step` of a transfer, 1 to 3")
-	flag.Parse()
-	if err := runCommand(flag.Args(), *crashStep); err != nil {
+	if err := runCommand(os.Args[1:]); err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		os.Exit(1)
 	}
 }
 
-func runCommand(arguments []string, crashStep uint) error {
-	isSend, isRecovery := len(arguments) == 5 && arguments[0] == "send", len(arguments) == 2 && arguments[0] == "recover"
-	if !isSend && !isRecovery || crashStep > uint(len(steps)) {
-		return errors.New("usage: transfer [-crash-after 1|2|3] send SOURCE DESTINATION TRANSFER_ID AMOUNT, or transfer recover SOURCE")
+func runCommand(arguments []string) error {
+	isSend, isSum := len(arguments) == 5 && arguments[0] == "send", len(arguments) > 1 && arguments[0] == "sum"
+	if !isSend && !isSum {
+		return errors.New("usage: transfer send SOURCE DESTINATION TRANSFER_ID AMOUNT, or transfer sum ACCOUNT [ACCOUNT...]")
 	}
 	timeout, err := time.ParseDuration(cmp.Or(os.Getenv("TIMEOUT_SECONDS"), "30") + "s")
 	if err != nil {
@@ -45,28 +41,20 @@ func runCommand(arguments []string, crashStep uint) error {
 	}
 	defer store.Close()
 
-	if isRecovery {
-		recoveredCount, err := recoverTransfers(ctx, store, arguments[1])
-		fmt.Println("recovered transfers:", recoveredCount)
+	if isSum {
+		sum, err := sumBalances(ctx, store, arguments[1:])
+		if err == nil {
+			fmt.Println(sum)
+		}
 		return err
 	}
 	amount, err := strconv.ParseInt(arguments[4], 10, 64)
 	if err != nil || amount <= 0 {
 		return fmt.Errorf("amount %q is not a positive integer", arguments[4])
 	}
-	selected := steps
-	if crashStep > 0 {
-		selected = append(slices.Clone(steps[:crashStep]), crashProcess)
+	err = sendTransfer(ctx, store, arguments[1], arguments[2], arguments[3], amount)
+	if err == nil {
+		fmt.Println("transferred")
 	}
-	if err := runSteps(ctx, store, transfer{Source: arguments[1], Destination: arguments[2], ID: arguments[3], Amount: amount}, selected); err != nil {
-		return err
-	}
-	fmt.Println("transferred")
-	return nil
-}
-
-func crashProcess(context.Context, *client.Client, transfer) error {
-	fmt.Fprintln(os.Stderr, "crashed")
-	os.Exit(137)
-	return nil
+	return err
 }

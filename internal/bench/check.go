@@ -87,6 +87,9 @@ func (c *call) settleBalance(outcome onelogv1.Outcome, results []*onelogv1.Resul
 	result := results[0]
 	a.credited += max(c.delta, 0)
 	a.debited += max(-c.delta, 0)
+	if c.omitsBalance() {
+		return nil
+	}
 	a.version = max(a.version, result.Version)
 	minVersion := c.floor.version
 	if c.delta != 0 {

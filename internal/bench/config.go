@@ -63,6 +63,8 @@ type Config struct {
 	TokenTTL                time.Duration
 	// HoldTTL is that of the hold workload. ExpiryInterval, unless 0, extends it to the next multiple, so that many holds expire at once.
 	HoldTTL, ExpiryInterval time.Duration
+	// ReturnsBalance makes the debit of a transfer return its result, which must wait for the account's undecided transfers.
+	ReturnsBalance bool
 	// Timeout bounds each request or flow with its retries.
 	Timeout time.Duration
 	// MaxInFlight is the concurrency at saturation. At a fixed rate, arrivals
@@ -124,6 +126,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.TokenTTL, "token-ttl", DefaultTokenTTL, "lifetime of tokens and stored responses")
 	flags.DurationVar(&c.HoldTTL, "hold-ttl", DefaultHoldTTL, "lifetime of the holds of the hold workload")
 	flags.DurationVar(&c.ExpiryInterval, "expiry-interval", 0, "extends each --hold-ttl to the next multiple of this time, so that many holds expire at once")
+	flags.BoolVar(&c.ReturnsBalance, "return-balance", false, "the debit of a transfer returns the balance, instead of having omit_result")
 	flags.DurationVar(&c.Timeout, "timeout", DefaultTimeout, "timeout of one request or flow with its retries")
 	flags.IntVar(&c.MaxInFlight, "max-in-flight", 0, fmt.Sprintf("unanswered requests or flows; 0 means %d at saturation, else %d, and fewer for large values", saturationInFlight, openLoopInFlight))
 	flags.IntVar(&c.GeneratorCount, "generators", 0, "goroutines that send requests; 0 chooses by the rate")

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -40,7 +41,7 @@ func runOnCluster(t *testing.T, target Target, workload string, requestCount int
 	for _, driver := range drivers {
 		target.Drivers = append(target.Drivers, countingDriver{driver, &answerCount})
 	}
-	load, err := Prepare(ctx, Config{Workload: workload, KeyCount: 50, MaxInFlight: 16, GeneratorCount: 2, Timeout: maxTimeout, TokenTTL: longTokenTTL}, target)
+	load, err := Prepare(ctx, Config{Workload: workload, KeyCount: 50, MaxInFlight: 16, GeneratorCount: 2, Timeout: maxTimeout, TokenTTL: longTokenTTL, HoldTTL: 200 * time.Millisecond}, target)
 	require.NoError(t, err, workload)
 	defer load.Close()
 	require.NoError(t, load.Start(ctx, "measure"))
@@ -70,9 +71,9 @@ func TestConnect_VerifiesWorkloadsThroughEveryInterface(t *testing.T) {
 				require.NoError(t, connection.MonitorNodes(cluster.GetFilePath()))
 				connection.Monitor.counterTimeout = maxTimeout
 			}
-			for _, workload := range []string{"payments", "authorize", "services", "scan", "large-value"} {
+			for _, workload := range []string{"payments", "authorize", "services", "scan", "large-value", "transfer-hot", "hold"} {
 				requestCount := int64(2000)
-				if workload == "large-value" {
+				if workload == "large-value" || workloads[workload].conservesMoney {
 					requestCount = 300
 				}
 				report := runOnCluster(t, connection.Target, workload, requestCount)

@@ -107,7 +107,7 @@ func encodeOperation(operation *onelogv1.Operation) *jsonv1.Operation {
 	case request.Get:
 		return &jsonv1.Operation{Type: &jsonv1.Operation_Get{Get: parameters}}
 	case request.Increment:
-		parameters.Delta, parameters.Min = &operation.Delta, operation.Min
+		parameters.Delta, parameters.Min, parameters.OmitResult = &operation.Delta, operation.Min, operation.OmitsResults
 		return &jsonv1.Operation{Type: &jsonv1.Operation_Increment{Increment: parameters}}
 	case request.Delete:
 		parameters.Expected = &jsonv1.Parameters_IfVersion{IfVersion: operation.ExpectedVersion}

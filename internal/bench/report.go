@@ -27,8 +27,8 @@ type Report struct {
 	Verification   Verification `json:"verification"`
 	// Figures describes the last phase.
 	Figures
-	// AbortedShare is set if the workload conserves money. It is the share of the last phase's transactions that were
-	// neither committed nor declined.
+	// AbortedShare is set if the workload conserves money. It is the share of the last phase's attempts that were
+	// neither committed nor declined. It includes those that the servers have repeated only if Server is set.
 	AbortedShare *float64 `json:"aborted_share,omitempty"`
 	// WarmupErrorCount is set by Run.
 	WarmupErrorCount uint64 `json:"warmup_error_count"`
@@ -148,7 +148,11 @@ func (r *Report) GetPhase(name string) Figures {
 }
 
 func (f *Figures) getAbortedShare() float64 {
-	return float64(f.ErrorCount) / float64(max(f.WriteCount+f.ConditionFailedCount+f.ErrorCount, 1))
+	abortedCount := f.ErrorCount
+	if f.Server != nil {
+		abortedCount += f.Server.Counters["transaction_aborts"]
+	}
+	return float64(abortedCount) / float64(max(f.WriteCount+f.ConditionFailedCount+abortedCount, 1))
 }
 
 // CheckVerified returns why Verified is false, or nil.

@@ -118,6 +118,9 @@ func (s *memoryStore) executeRequest(message *onelogv1.Request) *onelogv1.Respon
 		if !isApplied {
 			return &onelogv1.Response{Outcome: request.ConditionFailed, Results: []*onelogv1.Result{result}}
 		}
+		if operation.OmitsResults {
+			result = new(onelogv1.Result)
+		}
 		response.Results = append(response.Results, result)
 	}
 	return response

@@ -90,8 +90,11 @@ func (m *model) settleCredit(rank uint32, amount int64, outcome onelogv1.Outcome
 	}
 }
 
+func (c *call) omitsBalance() bool { return c.kind == transferMoney && !c.load.ReturnsBalance }
+
 func (b *requestBuffer) buildTransfer(c *call) {
 	b.buildIncrement(c)
+	b.operations[0].OmitsResults = c.omitsBalance()
 	b.buildCredit(c)
 	b.setRandomIdentity(c)
 }
@@ -123,7 +126,7 @@ func (c *call) settleTransfer(outcome onelogv1.Outcome, results []*onelogv1.Resu
 	}
 }
 
-// verifyTransferRepeats sends recent transfers again, and expects their first results.
+// verifyTransferRepeats sends recent transfers again, and expects their first results. The balances reveal one without a result.
 func (l *Load) verifyTransferRepeats(ctx context.Context, result *Verification) error {
 	var recent []sampledTransfer
 	for _, t := range l.model.transfers.elements {

@@ -69,11 +69,14 @@ func TestTransfer_RequiresConservationAfterUnknownOutcomes(t *testing.T) {
 }
 
 func TestTransfer_FailsVerificationAfterALostIdempotencyRecord(t *testing.T) {
-	report := runSimulated(t, Config{Workload: "transfer"}, 5000, func(s *memoryStore, r *onelogv1.Request) *onelogv1.Response {
-		defer clear(s.responses)
-		return s.executeRequest(r)
-	})
-	require.ErrorContains(t, report.CheckVerified(), "repeat returned")
+	for returnsBalance, expected := range map[bool]string{true: "repeat returned", false: "final check: balance is"} {
+		config := Config{Workload: "transfer", ReturnsBalance: returnsBalance}
+		report := runSimulated(t, config, 5000, func(s *memoryStore, r *onelogv1.Request) *onelogv1.Response {
+			defer clear(s.responses)
+			return s.executeRequest(r)
+		})
+		require.ErrorContains(t, report.CheckVerified(), expected)
+	}
 }
 
 func TestHold_FollowsItsDefinitionAndMeasuresRefunds(t *testing.T) {
