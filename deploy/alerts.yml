@@ -125,6 +125,14 @@ groups:
           summary: "Overdue on_expiry is suspended on {{ $value }} shards"
           description: "Holds are not refunded until an import ends, or until 'onelog resume' after a restore or a recovery."
           runbook: docs/runbooks/expiry-suspended.md
+      - alert: OneLogTransactionStuck
+        expr: max by (job) (onelog_oldest_intent_age_seconds) >= 10
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "A transaction has been undecided for {{ $value | humanizeDuration }}"
+          description: "Requests for its keys are refused. 'onelog status --json' names its home shard and a key as stuck_transaction."
+          runbook: docs/runbooks/transaction-stuck.md
       - alert: OneLogAwaitsAcceptClock
         expr: max by (job) (onelog_awaits_accept_clock) > 0
         for: 1m

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -99,6 +100,13 @@ func executeRecovery(command *cobra.Command, admin *cluster.Client, options reco
 	return recovery.Run(command.Context(), admin, options, backup.Directory{FS: disk.NewOS(), Path: scratch}, newShardProgress(command, "processed"))
 }
 
+func describePart(part recovery.TransactionPart) string {
+	if part.State == recovery.PartLost {
+		return "is lost, although the transaction has committed"
+	}
+	return fmt.Sprintf("%s (%s)", part.State, strings.Join(part.Writes, ", "))
+}
+
 func printRecovery(command *cobra.Command, flags *clientFlags, result *recovery.Recovery) error {
 	if flags.json {
 		return printJSON(command.OutOrStdout(), result)
@@ -126,6 +134,12 @@ func printRecovery(command *cobra.Command, flags *clientFlags, result *recovery.
 	}
 	if slices.ContainsFunc(result.Shards, func(shard recovery.Shard) bool { return shard.RefusesWrites }) {
 		fmt.Fprintln(table, "A shard with too few voters refuses writes until its other nodes are rebuilt, or set-replicas lowers the replica count.")
+	}
+	for _, part := range result.TransactionParts {
+		fmt.Fprintf(table, "Transaction %s with home shard %d: its part in shard %d %s.\n", part.TransactionID, part.HomeShardID, part.ShardID, describePart(part))
+	}
+	if len(result.UnreadShardIDs) > 0 {
+		fmt.Fprintf(table, "The transactions of shards %s could not be read.\n", formatIDs(result.UnreadShardIDs))
 	}
 	if result.HistoryNumber != 0 {
 		fmt.Fprintln(table, resumeAdvice)

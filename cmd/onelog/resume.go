@@ -11,7 +11,7 @@ import (
 func init() { rootCommand.AddCommand(newResumeCommand()) }
 
 // resumeAdvice follows a command that has suspended shards.
-const resumeAdvice = `Holds that existed before do not run their on_expiry yet. Reconcile them, and then run "onelog resume".`
+const resumeAdvice = `The on_expiry of earlier records waits, as does each transaction that may have lost its outcome. Reconcile them, and run "onelog resume".`
 
 func newResumeCommand() *cobra.Command {
 	command := &cobra.Command{

@@ -26,7 +26,8 @@ const (
 	clientCount = 3
 	// Each group of a history.Workload has four workers.
 	groupCount   = 8
-	workerCount  = 4 * groupCount
+	ledgerWorkerCount = 8
+	workerCount  = 4*groupCount + ledgerWorkerCount
 	pollInterval = 50 * time.Millisecond
 )
 
@@ -70,6 +71,9 @@ func startObserver(ctx context.Context, options Options, dialer rpc.Dialer, endp
 	}()
 	config := history.Config{Seed: options.Seed, GroupCount: groupCount, MeanInterval: workerCount * time.Second / time.Duration(options.Rate)}
 	config.HasStatements = format.GetVersion(o.admin.GetTopology()) >= format.CurrentVersion
+	if config.HasStatements {
+		config.LedgerWorkerCount = ledgerWorkerCount
+	}
 	for range clientCount {
 		connected, err := client.New(connectContext, client.Config{Endpoints: endpoints, ClusterID: clusterID, TLS: dialer.TLS})
 		if err != nil {

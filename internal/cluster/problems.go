@@ -151,25 +151,3 @@ func (s *Status) listZoneProblems() []Problem {
 	}
 	return []Problem{problem}
 }
-
-// warnAboutShards returns no problem unless a shard is affected. summaryFormat takes their count.
-func (s *Status) warnAboutShards(summaryFormat, advice string, isAffected func(ShardStatus) bool) []Problem {
-	affected := slices.DeleteFunc(slices.Clone(s.Shards), func(shard ShardStatus) bool { return !isAffected(shard) })
-	problems := describeShards(SeverityWarning, getShardIDs(affected), summaryFormat)
-	for index := range problems {
-		problems[index].Advice = advice
-	}
-	return problems
-}
-
-// listPaymentProblems describes the work of the shards that holds money back.
-func (s *Status) listPaymentProblems() []Problem {
-	return slices.Concat(
-		s.warnAboutShards("on_expiry cannot apply on %s",
-			`A counter that it increments is no integer or would overflow. "onelog status --json" names the record as blocked_expiry_key.`,
-			func(shard ShardStatus) bool { return shard.BlockedExpiryKey != "" }),
-		s.warnAboutShards("overdue on_expiry is suspended on %s",
-			`Finish the import. After a restore or a recovery, reconcile the holds and run "onelog resume".`,
-			func(shard ShardStatus) bool { return shard.SuspendedExpiryKey != "" }),
-	)
-}

@@ -142,6 +142,7 @@ type ShardStatus struct {
 	BlockedExpiryKey string `json:"blocked_expiry_key,omitempty"`
 	// SuspendedExpiryKey is the quoted key of a record that stays after its expiry until a resume.
 	SuspendedExpiryKey string `json:"suspended_expiry_key,omitempty"`
+	StuckTransaction *StuckTransaction `json:"stuck_transaction,omitempty"`
 	// WriteCount and ReadCount are summed over the running replicas, each since
 	// its process started.
 	WriteCount uint64 `json:"write_count"`
@@ -387,12 +388,7 @@ func (s *Survey) summarizeShard(id uint32, nodes map[uint32]*NodeStatus) ShardSt
 	}
 	leader := report.Leader.Status
 	shard.LeaderNodeID, shard.TimeAheadMs = report.Leader.NodeID, leader.TimeAheadMs
-	if len(leader.BlockedExpiryKey) > 0 {
-		shard.BlockedExpiryKey = fmt.Sprintf("%q", leader.BlockedExpiryKey)
-	}
-	if len(leader.SuspendedExpiryKey) > 0 {
-		shard.SuspendedExpiryKey = fmt.Sprintf("%q", leader.SuspendedExpiryKey)
-	}
+	shard.addPaymentStatus(leader)
 	nodes[shard.LeaderNodeID].LeaderCount++
 	for index, member := range leader.Membership.GetMembers() {
 		if node := nodes[member.NodeId]; node != nil && !member.Learner && index < len(leader.MatchIndexes) {

@@ -93,7 +93,7 @@ func (s metricSink) sendNodeGauges(status *nodev1.NodeStatus, config *Config) {
 
 func (s metricSink) sendReplicaGauges(status *nodev1.NodeStatus) {
 	var leaderCount, leaderlessCount, waitingCount, throttledCount, catchingUpCount, damagedCount, replayedCount, maxLag, maxTimeAheadMs uint64
-	var blockedExpiryCount, suspendedExpiryCount uint64
+	var blockedExpiryCount, suspendedExpiryCount, intentCount, decisionCount, maxIntentAgeMs uint64
 	for _, replica := range status.Replicas {
 		blockedExpiryCount += countIf(len(replica.BlockedExpiryKey) > 0)
 		suspendedExpiryCount += countIf(len(replica.SuspendedExpiryKey) > 0)
@@ -106,6 +106,8 @@ func (s metricSink) sendReplicaGauges(status *nodev1.NodeStatus) {
 		replayedCount += replica.ReplayedEntryCount
 		if replica.IsLeader {
 			maxTimeAheadMs = max(maxTimeAheadMs, replica.TimeAheadMs)
+			intentCount, decisionCount = intentCount+uint64(replica.IntentCount), decisionCount+uint64(replica.DecisionCount)
+			maxIntentAgeMs = max(maxIntentAgeMs, replica.OldestIntentAgeMs)
 		}
 		for index, member := range replica.Membership.GetMembers() {
 			if !member.Learner && !member.IsPlaceholder() && index < len(replica.MatchIndexes) {
@@ -122,6 +124,9 @@ func (s metricSink) sendReplicaGauges(status *nodev1.NodeStatus) {
 	s.sendGauge("damaged_replicas", "Replicas that have failed a checksum, and are not repaired yet.", damagedCount)
 	s.sendGauge("blocked_expiry_shards", "Shards that this node leads, and that keep a due record because its on_expiry cannot apply.", blockedExpiryCount)
 	s.sendGauge("suspended_expiry_shards", "Shards that this node leads, and that keep a due record until a resume.", suspendedExpiryCount)
+	s.sendGauge("intents", "Prepared parts of transactions, in the shards that this node leads.", intentCount)
+	s.sendGauge("decisions", "Commits of transactions that the shards which this node leads have not forgotten.", decisionCount)
+	s.sendGauge("oldest_intent_age_seconds", "Age of the oldest prepared part of a transaction, in the shards that this node leads.", maxIntentAgeMs/1000)
 	s.sendGauge("replayed_entries", "Log entries that the last recovery replayed.", replayedCount)
 	s.sendGauge("max_lag_entries", "Entries that the slowest voter lacks, among the shards that this node leads.", maxLag)
 	s.sendGauge("max_shard_time_ahead_seconds", "How far shard time is ahead of the clocks, among the shards that this node leads.", maxTimeAheadMs/1000)

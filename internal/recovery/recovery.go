@@ -46,6 +46,9 @@ type Recovery struct {
 	Shards []Shard `json:"shards"`
 	// SkippedShards are left as they are. The list grows when a copy finds damage.
 	SkippedShards []SkippedShard `json:"skipped_shards,omitempty"`
+	// TransactionParts lacks the parts in UnreadShardIDs, whose states could not be read.
+	TransactionParts []TransactionPart `json:"transaction_parts,omitempty"`
+	UnreadShardIDs []uint32 `json:"unread_shard_ids,omitempty"`
 	// HistoryNumber is that of all Shards. It is 0 in a plan.
 	HistoryNumber uint64 `json:"history_number,string,omitempty"`
 
@@ -105,7 +108,11 @@ func Plan(ctx context.Context, client *cluster.Client, options Options) (*Recove
 		return nil, err
 	}
 	defer selector.close()
-	return waitForPlan(ctx, client, options, selector, func(*Recovery) error { return nil })
+	recovery, err := waitForPlan(ctx, client, options, selector, func(*Recovery) error { return nil })
+	if err == nil {
+		recovery.findTransactions(ctx, client)
+	}
+	return recovery, err
 }
 
 // Run plans a recovery and executes it. It stores surviving replicas in scratchDirectory while it installs them.
@@ -134,6 +141,7 @@ func Run(ctx context.Context, client *cluster.Client, options Options, scratchDi
 	if err != nil || len(recovery.Shards) == 0 {
 		return recovery, err
 	}
+	recovery.findTransactions(ctx, client)
 	recovery.startTime, recovery.HistoryNumber = time.Now(), recovery.chooseHistoryNumber(time.Now())
 	if err := recovery.fenceLostStores(ctx, client, recovery.survey.Topology.CloneVT(), recovery.HistoryNumber); err != nil {
 		return recovery, err

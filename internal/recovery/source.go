@@ -59,6 +59,8 @@ type candidate struct {
 	address  string
 	// sizeBytes estimates the size of a replica's copy from above.
 	sizeBytes uint64
+	// backupState is nil for a replica.
+	backupState *nodev1.AppliedState
 }
 
 func listCandidates(survey *cluster.Survey, shardID uint32) (candidates []candidate) {
@@ -153,7 +155,7 @@ func (s *sourceSelector) findNewerFile(ctx context.Context, survey *cluster.Surv
 	if s.isOfEarlierCluster || state.Membership == nil {
 		replica.Membership = &nodev1.Membership{}
 	}
-	file := candidate{Replica: planner.Replica{Status: replica}, position: getHistoryPosition(replica)}
+	file := candidate{Replica: planner.Replica{Status: replica}, position: getHistoryPosition(replica), backupState: state}
 	if survivor.Status != nil && file.position.compareTo(survivor.position) <= 0 {
 		return candidate{}, nil
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -106,7 +107,8 @@ func Check(calls History, options CheckOptions) (*Report, error) {
 	options.MaxStaleAge = cmp.Or(options.MaxStaleAge, 10*time.Second)
 	c := &checker{options: options, outputs: map[string][]byte{}}
 	report := countOutcomes(calls)
-	partitions := calls.groupByPartition()
+	ledgerCalls := slices.DeleteFunc(slices.Clone(calls), func(call *Call) bool { return !call.IsInLedger })
+	partitions := slices.DeleteFunc(slices.Clone(calls), func(call *Call) bool { return call.IsInLedger }).groupByPartition()
 	for _, check := range []struct {
 		name           string
 		checkPartition func(History, *CheckResult)
@@ -123,9 +125,13 @@ func Check(calls History, options CheckOptions) (*Report, error) {
 		for _, partitionCalls := range partitions {
 			check.checkPartition(partitionCalls, &result)
 		}
+		if check.name == CheckRetries || check.name == CheckErrors {
+			check.checkPartition(ledgerCalls, &result)
+		}
 		report.Checks = append(report.Checks, result)
 	}
 	serializable, conserved := checkTransactions(calls)
+	checkFloors(ledgerCalls, &conserved)
 	report.Checks = append(report.Checks, serializable, conserved)
 	for _, result := range report.Checks {
 		report.ViolationCount += result.ViolationCount

@@ -37,6 +37,8 @@ type Call struct {
 	StartUnixMilli int64
 	// IsFinalRead marks a read that started after every write had returned.
 	IsFinalRead bool
+	// IsInLedger marks a call on the keys that transactions across partition keys use.
+	IsInLedger bool
 	// MayBeCancelled is set once a resolve was sent for the call's idempotency key.
 	MayBeCancelled bool
 }

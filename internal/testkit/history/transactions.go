@@ -58,6 +58,8 @@ func convertToTransactions(calls History) (transactions []serializability.Transa
 			transaction.Operations = convertEntryScan(call.Request.Scan, summary.Response)
 		case call.Request.Scan != nil:
 			transaction.Operations = convertScan(call.Request.Scan, summary.Response, keys)
+		case summary.Response.Outcome == onelogv1.Outcome_OUTCOME_CONDITION_FAILED && call.IsInLedger && summary.Response.Results[0].Version == 0:
+			// The declined increment may have omitted its result.
 		case summary.Response.Outcome == onelogv1.Outcome_OUTCOME_CONDITION_FAILED:
 			transaction.Operations = convertDecline(call.Request, summary.Response)
 		default:

@@ -57,6 +57,8 @@ type Config struct {
 	MaxValueSize int
 	// HasStatements adds appends, checks, reverse scans and resolves, which need format version 5.
 	HasStatements bool
+	// LedgerWorkerCount further workers send transfers and reads across partition keys, which need format version 5 too.
+	LedgerWorkerCount int
 }
 
 // Workload generates and records calls. Run and Finish must not overlap.
@@ -80,6 +82,7 @@ type group struct {
 type worker struct {
 	index  int
 	random *rand.Rand
+	// group is nil for a worker of the ledger.
 	group  *group
 	calls  History
 	// idempotentCalls can be repeated at any time, and sessionCall until the
@@ -100,6 +103,10 @@ func NewWorkload(config Config) *Workload {
 			index := len(w.workers)
 			w.workers = append(w.workers, &worker{index: index, random: rand.New(rand.NewPCG(config.Seed, uint64(index))), group: w.groups[groupIndex]})
 		}
+	}
+	for range config.LedgerWorkerCount {
+		index := len(w.workers)
+		w.workers = append(w.workers, &worker{index: index, random: rand.New(rand.NewPCG(config.Seed, uint64(index)))})
 	}
 	return w
 }
@@ -159,6 +166,9 @@ func (w *Workload) Finish(ctx context.Context) error {
 	}
 	for _, current := range w.workers {
 		reads.Go(func() error {
+			if current.group == nil {
+				return w.auditLedger(ctx, current)
+			}
 			for index := current.index % workersPerGroup; index < len(current.group.partitions); index += workersPerGroup {
 				target := current.group.partitions[index]
 				requests := []*onelogv1.Request{target.newFullRead(onelogv1.Consistency_CONSISTENCY_LINEARIZABLE)}
@@ -233,6 +243,9 @@ func (w *Workload) sendRequest(ctx context.Context, current *worker, request *on
 
 func (w *Workload) runStep(ctx context.Context, current *worker) {
 	switch choice := current.random.IntN(20); {
+	case current.group == nil:
+		w.runLedgerStep(ctx, current)
+		return
 	case choice == 0 && current.sessionCall != nil:
 		w.attemptCall(ctx, current, current.sessionCall)
 		return
