@@ -25,10 +25,10 @@ import (
 const (
 	clientCount = 3
 	// Each group of a history.Workload has four workers.
-	groupCount   = 8
+	groupCount        = 8
 	ledgerWorkerCount = 8
-	workerCount  = 4*groupCount + ledgerWorkerCount
-	pollInterval = 50 * time.Millisecond
+	workerCount       = 4*groupCount + ledgerWorkerCount
+	pollInterval      = 50 * time.Millisecond
 )
 
 // ConnectTimeout bounds the connection to a cluster, with its retries.

@@ -141,8 +141,8 @@ type ShardStatus struct {
 	// BlockedExpiryKey is the quoted key of a record that stays after its expiry, because its on_expiry cannot apply.
 	BlockedExpiryKey string `json:"blocked_expiry_key,omitempty"`
 	// SuspendedExpiryKey is the quoted key of a record that stays after its expiry until a resume.
-	SuspendedExpiryKey string `json:"suspended_expiry_key,omitempty"`
-	StuckTransaction *StuckTransaction `json:"stuck_transaction,omitempty"`
+	SuspendedExpiryKey string            `json:"suspended_expiry_key,omitempty"`
+	StuckTransaction   *StuckTransaction `json:"stuck_transaction,omitempty"`
 	// WriteCount and ReadCount are summed over the running replicas, each since
 	// its process started.
 	WriteCount uint64 `json:"write_count"`

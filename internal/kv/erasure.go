@@ -22,7 +22,7 @@ const maxErasureCount = 16
 // Invariants:
 //   - While a partition key is listed, no request reads or writes a record of it, and no on_expiry runs in it. So
 //     an erasure of any size is atomic, and its steps need no overlay.
-//   - The first step follows the resolution of the partition's intents, which precede the erasure.
+//   - The first step follows the end of the partition's intents and read locks, which precede the erasure.
 //   - The erase request is answered after the last step, at which it takes effect.
 //   - The list is part of the applied state, so an erasure that has begun ends after any crash.
 type erasureList [][]byte

@@ -6,6 +6,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/shardtime"
+	"github.com/dorellpay/onelog/internal/txn/lock"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -36,17 +37,22 @@ type erasureStep struct {
 // findErasure reports whether an erasure can take a step, and sets the position to it. No step is unapplied.
 func (e *Evaluator) findErasure() bool {
 	for _, partitionKey := range e.state.erasures {
-		if e.erasurePosition.partitionKey == nil && e.erasures.findPartition(partitionKey) >= 0 && !e.state.hasIntentIn(partitionKey) {
+		if e.erasurePosition.partitionKey == nil && e.erasures.findPartition(partitionKey) >= 0 && !e.hasTransactionIn(partitionKey) {
 			e.erasurePosition = erasurePosition{partitionKey: partitionKey}
 		}
 	}
 	return e.erasurePosition.partitionKey != nil
 }
 
-func (s *State) hasIntentIn(partitionKey []byte) bool {
-	return s.HasIntentWith(func(write *nodev1.Intent_Write) bool {
-		return bytes.Equal(keyspace.GetPartitionKey(write.Key), partitionKey)
-	})
+// hasTransactionIn reports whether a transaction locks a key of a partition, or has a commit there that is not applied.
+func (e *Evaluator) hasTransactionIn(partitionKey []byte) bool {
+	isInPartition := func(key []byte) bool { return bytes.Equal(keyspace.GetPartitionKey(key), partitionKey) }
+	for holder := range e.locks.ListHolders() {
+		if slices.ContainsFunc(holder.Claims, func(claim lock.Claim) bool { return isInPartition(claim.Key) }) {
+			return true
+		}
+	}
+	return e.state.HasIntentWith(func(write *nodev1.Intent_Write) bool { return isInPartition(write.Key) })
 }
 
 // newErasureSweep returns the next step. Any text can precede a partition key, so its data can be anywhere in its slot.

@@ -49,6 +49,21 @@ func (e *Evaluator) isSuspended(record keyspace.Record) bool {
 	return e.suspension != nil && (record.Version <= e.suspension.MaxVersion || slices.Contains(e.suspension.ImportIds, decodeExtension(record).ImportId))
 }
 
+// MayHaveLostResolution reports whether presumed abort is suspended for an intent of this shard, whose home may have forgotten its commit.
+func (s *State) MayHaveLostResolution(intentID uint64) bool {
+	return s.suspension.GetLossTimeMs() != 0 && intentID <= s.suspension.MaxVersion
+}
+
+// MayHaveLostDecision reports whether presumed abort is suspended for an intent whose home is this shard. preparedAtMs may be 0.
+func (s *State) MayHaveLostDecision(preparedAtMs uint64) bool {
+	return preparedAtMs != 0 && preparedAtMs <= s.suspension.GetLossTimeMs()
+}
+
+// GetPrepareTime returns 0 unless the attempt has an intent.
+func (s *State) GetPrepareTime(attemptID uint64) uint64 {
+	return s.transactions.intents[attemptID].preparedAtMs
+}
+
 // suspendImport accompanies the put of a record with on_expiry. importID may be 0.
 func (e *Evaluator) suspendImport(importID uint64) {
 	if importIDs := e.suspension.GetImportIds(); importID != 0 && !slices.Contains(importIDs, importID) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/format"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/node/health"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -112,6 +113,10 @@ func (s *store) addReplicaStatus(ctx context.Context, status *nodev1.NodeStatus)
 				described.RecoveredFlushedIndex, described.ReplayedEntryCount = hosted.recoveredIndex, hosted.replayedCount
 				described.TimeAheadMs, described.LacksSpace = hosted.GetTimeAhead(), hosted.LacksSpace()
 				described.Damage = s.engine.GetDamage()[hosted.GetShard()]
+				if intent, ageMs := hosted.GetOldestIntent(); intent != nil {
+					described.OldestIntentAgeMs, described.OldestIntentKey = ageMs, intent.Writes[0].Key
+					described.OldestIntentHomeShardId = keyspace.GetShard(uint16(intent.HomeSlot), s.shardCount)
+				}
 				replicas = append(replicas, described)
 			}
 			return append(replicas, w.describeUnloadedReplicas()...), nil

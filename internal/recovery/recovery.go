@@ -48,7 +48,7 @@ type Recovery struct {
 	SkippedShards []SkippedShard `json:"skipped_shards,omitempty"`
 	// TransactionParts lacks the parts in UnreadShardIDs, whose states could not be read.
 	TransactionParts []TransactionPart `json:"transaction_parts,omitempty"`
-	UnreadShardIDs []uint32 `json:"unread_shard_ids,omitempty"`
+	UnreadShardIDs   []uint32          `json:"unread_shard_ids,omitempty"`
 	// HistoryNumber is that of all Shards. It is 0 in a plan.
 	HistoryNumber uint64 `json:"history_number,string,omitempty"`
 

@@ -43,7 +43,7 @@ type TransactionPart struct {
 const (
 	// readStatesPerNode bounds the states that one node sends at a time.
 	readStatesPerNode = 2
-	readStateTimeout = 30 * time.Second
+	readStateTimeout  = 30 * time.Second
 )
 
 // findTransactions sets TransactionParts, and UnreadShardIDs. It precedes the installations, which end the parts that commit.

@@ -13,13 +13,20 @@ type erasureWaiters struct {
 
 func (w *erasureWaiters) hasTasks() bool { return len(w.blocked)+len(w.erasing) > 0 }
 
-// awaitErasure keeps a task that cannot be evaluated before an erasure has ended, and reports whether it has.
-func (s *Shard) awaitErasure(task *Task) (isKept bool) {
+// awaitErasure takes a task that cannot be evaluated before an erasure has ended, and reports whether it has.
+func (s *Shard) awaitErasure(task *Task) (isTaken bool) {
 	l := s.leader
-	if isKept = l.evaluator.MustAwaitErasure(&task.Task); isKept {
+	if !l.evaluator.MustAwaitErasure(&task.Task) {
+		return false
+	}
+	task.LeaveQueues()
+	if task.Transaction != nil && task.Transaction.HasVotes() {
+		// Its locks in other shards could hold up a transaction for which the erasure waits.
+		s.refuseTask(task, request.ReasonKeyLocked, "shard %d is erasing a partition of the transaction")
+	} else {
 		l.erasure.blocked = append(l.erasure.blocked, task)
 	}
-	return isKept
+	return true
 }
 
 // resumeAfterErasure continues the tasks whose erasure has ended, and ends those whose caller has left.
@@ -35,10 +42,13 @@ func (s *Shard) resumeAfterErasure() {
 		}
 	}
 	for _, task := range waiters.blocked {
-		if task.hasCallerLeft(now) {
+		switch {
+		case task.hasCallerLeft(now):
 			s.dropTask(task)
-		} else if !s.awaitErasure(task) {
+		case !l.evaluator.MustAwaitErasure(&task.Task):
 			s.startTask(task)
+		default:
+			l.erasure.blocked = append(l.erasure.blocked, task)
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/txn"
 	"github.com/dorellpay/onelog/internal/txn/lock"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -35,7 +36,7 @@ func (s transactionHost) CountAbort() { s.host.CountAbort() }
 func (s *Shard) beginTransactions() {
 	l := s.leader
 	l.coordinator = txn.NewCoordinator(transactionHost{s})
-	l.participant = txn.Participant{Caller: transactionHost{s}, Locks: l.evaluator.GetLocks()}
+	l.participant = txn.Participant{Caller: transactionHost{s}, Locks: l.evaluator.GetLocks(), Intents: s.state}
 	for _, decision := range s.state.ListDecisions() {
 		l.coordinator.InheritDecision(decision)
 	}
@@ -53,6 +54,15 @@ func (l *leadership) endTransactions() (tasks []*Task) {
 		tasks = append(tasks, waiter.Owner.(*Task))
 	}
 	return tasks
+}
+
+// GetOldestIntent returns nil unless the replica leads and has an intent.
+func (s *Shard) GetOldestIntent() (intent *nodev1.Intent, ageMs uint64) {
+	if s.leader == nil {
+		return nil, 0
+	}
+	intent, now := s.state.GetOldestIntent(), s.getTime()
+	return intent, now - min(now, intent.GetPreparedAtMs())
 }
 
 // suspendTask takes a task whose evaluation has met an obstacle.
@@ -111,6 +121,8 @@ func (s *Shard) startRead(task *Task) {
 		var needsConfirmation bool
 		if task.response, needsConfirmation = l.coordinator.AnswerQuery(step); !needsConfirmation {
 			task.term = 0
+		} else if s.state.MayHaveLostDecision(step.PreparedAtMs) {
+			task.response.Outcome = request.ConditionFailed
 		}
 		s.continueRead(task, kv.ReadDone)
 	}

@@ -14,8 +14,17 @@ const queryDelayTicks = 5
 //
 // Invariant: an intent is resolved only as its home has answered. No timeout aborts one.
 type Participant struct {
-	Caller Caller
-	Locks  *lock.Table
+	Caller  Caller
+	Locks   *lock.Table
+	Intents Intents
+}
+
+// Intents is the applied state of a participant.
+type Intents interface {
+	// GetPrepareTime returns 0 unless the attempt has an intent.
+	GetPrepareTime(attemptID uint64) uint64
+	// MayHaveLostResolution reports whether a recovery may have brought an intent back after its commit.
+	MayHaveLostResolution(intentID uint64) bool
 }
 
 // SendWounds tells their homes which holders a request of higher priority has begun to wait for.
@@ -49,14 +58,14 @@ func (p Participant) sendQuery(holder *lock.Holder, onEnd func()) {
 		stepType = request.Wound
 	}
 	query := newStep(stepType, holder.HomeSlot, holder.AttemptID, holder.IntentID)
-	query.Step.SenderSlot = uint32(slot)
+	query.Step.SenderSlot, query.Step.PreparedAtMs = uint32(slot), p.Intents.GetPrepareTime(holder.AttemptID)
 	p.Caller.SendStep(request.ClassInternal, query, func(answer *onelogv1.Response) {
 		switch {
 		case !p.isHeld(holder):
 		case !holder.IsLogged && answer.Outcome != request.ConditionFailed:
 			// The read has ended, or its home is unreachable.
 			p.Locks.Release(holder, 0)
-		case answer.Outcome != request.Applied:
+		case answer.Outcome != request.Applied, answer.IntentId != holder.IntentID && p.Intents.MayHaveLostResolution(holder.IntentID):
 			onEnd()
 		default:
 			outcome := request.Abort

@@ -83,8 +83,8 @@ type worker struct {
 	index  int
 	random *rand.Rand
 	// group is nil for a worker of the ledger.
-	group  *group
-	calls  History
+	group *group
+	calls History
 	// idempotentCalls can be repeated at any time, and sessionCall until the
 	// worker's next call with its own session.
 	idempotentCalls History

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -131,5 +133,57 @@ func TestSimulation_FinishesAnErasureWhoseLeaderCrashes(t *testing.T) {
 			s.waitUntilHealthy()
 		}
 		require.Positive(s.t, customer.erasureCount)
+	})
+}
+
+// Each transaction counts its entry in both accounts, so a scan shows whether an erasure has come between those writes.
+func TestErasure_OrdersItselfAmongTransactionsAcrossShards(t *testing.T) {
+	runIdleCluster(t, newTransactionOptions(), func(s *simulation) {
+		s.createWorkload()
+		tags := []string{"{" + string(s.getKey(1, "first")) + "}", "{" + string(s.getKey(2, "second")) + "}"}
+		var appliedCount atomic.Int64
+		stop := runInBackground(s.ctx, func(ctx context.Context) {
+			var callers sync.WaitGroup
+			defer callers.Wait()
+			for index := range 8 {
+				callers.Go(func() {
+					for ctx.Err() == nil {
+						operations := []*onelogv1.Operation{
+							{Type: request.Increment, Key: []byte(tags[index%2] + "count"), Delta: 1, OmitsResults: true},
+							{Type: request.Increment, Key: []byte(tags[1-index%2] + "count"), Delta: 1},
+							{Type: request.Append, Key: []byte(tags[0] + "entries/")}, {Type: request.Append, Key: []byte(tags[1] + "entries/")},
+						}
+						if s.sendThroughClient(&onelogv1.Request{Operations: operations}, 10*time.Second).Outcome == request.Applied {
+							appliedCount.Add(1)
+						}
+					}
+				})
+			}
+		})
+		for round := range 20 {
+			time.Sleep(30 * time.Millisecond)
+			var erasures sync.WaitGroup
+			for _, tag := range tags[:1+round%2] {
+				erasures.Go(func() {
+					if response := s.sendThroughClient(newRequest(&onelogv1.Operation{Type: request.Erase, Key: []byte(tag)}), recoveryTimeout); response.Error != nil {
+						s.reportViolation("an erasure returned %v", response)
+					}
+				})
+			}
+			erasures.Wait()
+			for _, tag := range tags {
+				var count, entryCount int
+				for _, result := range s.applyRequest(&onelogv1.Request{Scan: &onelogv1.ScanRequest{Prefix: []byte(tag), Limit: request.MaxScanLimit}}).Results {
+					if string(result.Key) == tag+"count" {
+						count, _ = strconv.Atoi(string(result.Value))
+					} else {
+						entryCount++
+					}
+				}
+				require.Equal(s.t, entryCount, count, "round %d", round)
+			}
+		}
+		stop()
+		require.Greater(s.t, appliedCount.Load(), int64(20))
 	})
 }

@@ -1351,7 +1351,9 @@ type Step struct {
 	Slot       uint32 `protobuf:"varint,4,opt,name=slot,proto3" json:"slot,omitempty"`
 	SenderSlot uint32 `protobuf:"varint,5,opt,name=sender_slot,json=senderSlot,proto3" json:"sender_slot,omitempty"`
 	// Prepare and lock: the lower value wins a conflict.
-	Priority      uint64 `protobuf:"fixed64,6,opt,name=priority,proto3" json:"priority,omitempty"`
+	Priority uint64 `protobuf:"fixed64,6,opt,name=priority,proto3" json:"priority,omitempty"`
+	// Query and wound: the time of the intent, or 0 for a lock.
+	PreparedAtMs  uint64 `protobuf:"varint,7,opt,name=prepared_at_ms,json=preparedAtMs,proto3" json:"prepared_at_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1424,6 +1426,13 @@ func (x *Step) GetSenderSlot() uint32 {
 func (x *Step) GetPriority() uint64 {
 	if x != nil {
 		return x.Priority
+	}
+	return 0
+}
+
+func (x *Step) GetPreparedAtMs() uint64 {
+	if x != nil {
+		return x.PreparedAtMs
 	}
 	return 0
 }
@@ -3267,7 +3276,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x10retry_time_epoch\x18\v \x01(\x04R\x0eretryTimeEpoch\x12B\n" +
 	"\x0fimport_position\x18\f \x01(\v2\x19.onelog.v1.ImportPositionR\x0eimportPosition\x12\x1e\n" +
 	"\vcall_age_ms\x18\r \x01(\rR\tcallAgeMs\x12#\n" +
-	"\x04step\x18\x0f \x01(\v2\x0f.onelog.v1.StepR\x04step\"\xcf\x02\n" +
+	"\x04step\x18\x0f \x01(\v2\x0f.onelog.v1.StepR\x04step\"\xf5\x02\n" +
 	"\x04Step\x12(\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x14.onelog.v1.Step.TypeR\x04type\x12\x1d\n" +
 	"\n" +
@@ -3276,7 +3285,8 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x04slot\x18\x04 \x01(\rR\x04slot\x12\x1f\n" +
 	"\vsender_slot\x18\x05 \x01(\rR\n" +
 	"senderSlot\x12\x1a\n" +
-	"\bpriority\x18\x06 \x01(\x06R\bpriority\"\x8f\x01\n" +
+	"\bpriority\x18\x06 \x01(\x06R\bpriority\x12$\n" +
+	"\x0eprepared_at_ms\x18\a \x01(\x04R\fpreparedAtMs\"\x8f\x01\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fTYPE_PREPARE\x10\x01\x12\x0f\n" +

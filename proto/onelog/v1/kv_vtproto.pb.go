@@ -275,6 +275,7 @@ func (m *Step) CloneVT() *Step {
 	r.Slot = m.Slot
 	r.SenderSlot = m.SenderSlot
 	r.Priority = m.Priority
+	r.PreparedAtMs = m.PreparedAtMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1238,6 +1239,9 @@ func (this *Step) EqualVT(that *Step) bool {
 		return false
 	}
 	if this.Priority != that.Priority {
+		return false
+	}
+	if this.PreparedAtMs != that.PreparedAtMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2739,6 +2743,11 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PreparedAtMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreparedAtMs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.Priority != 0 {
 		i -= 8
@@ -4667,6 +4676,9 @@ func (m *Step) SizeVT() (n int) {
 	}
 	if m.Priority != 0 {
 		n += 9
+	}
+	if m.PreparedAtMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreparedAtMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7150,6 +7162,25 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Priority = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreparedAtMs", wireType)
+			}
+			m.PreparedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreparedAtMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13129,6 +13160,25 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Priority = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreparedAtMs", wireType)
+			}
+			m.PreparedAtMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PreparedAtMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

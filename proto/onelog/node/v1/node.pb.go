@@ -2005,10 +2005,11 @@ type ReplicaStatus struct {
 	BlockedExpiryKey []byte `protobuf:"bytes,90,opt,name=blocked_expiry_key,json=blockedExpiryKey,proto3" json:"blocked_expiry_key,omitempty"`
 	// Leader only: the key of a record that stays after its expiry until a resume.
 	SuspendedExpiryKey []byte `protobuf:"bytes,100,opt,name=suspended_expiry_key,json=suspendedExpiryKey,proto3" json:"suspended_expiry_key,omitempty"`
-	// The unresolved intents, the age of the oldest, and the shard that decides it.
-	IntentCount          uint32 `protobuf:"varint,101,opt,name=intent_count,json=intentCount,proto3" json:"intent_count,omitempty"`
-	OldestIntentAgeMs    uint64 `protobuf:"varint,102,opt,name=oldest_intent_age_ms,json=oldestIntentAgeMs,proto3" json:"oldest_intent_age_ms,omitempty"`
-	OldestIntentHomeSlot uint32 `protobuf:"varint,103,opt,name=oldest_intent_home_slot,json=oldestIntentHomeSlot,proto3" json:"oldest_intent_home_slot,omitempty"`
+	// The unresolved intents, and on a leader the age, the home and the first key of the oldest.
+	IntentCount             uint32 `protobuf:"varint,101,opt,name=intent_count,json=intentCount,proto3" json:"intent_count,omitempty"`
+	OldestIntentAgeMs       uint64 `protobuf:"varint,102,opt,name=oldest_intent_age_ms,json=oldestIntentAgeMs,proto3" json:"oldest_intent_age_ms,omitempty"`
+	OldestIntentHomeShardId uint32 `protobuf:"varint,103,opt,name=oldest_intent_home_shard_id,json=oldestIntentHomeShardId,proto3" json:"oldest_intent_home_shard_id,omitempty"`
+	OldestIntentKey         []byte `protobuf:"bytes,105,opt,name=oldest_intent_key,json=oldestIntentKey,proto3" json:"oldest_intent_key,omitempty"`
 	// The commits that the log has not forgotten.
 	DecisionCount uint32 `protobuf:"varint,104,opt,name=decision_count,json=decisionCount,proto3" json:"decision_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2262,11 +2263,18 @@ func (x *ReplicaStatus) GetOldestIntentAgeMs() uint64 {
 	return 0
 }
 
-func (x *ReplicaStatus) GetOldestIntentHomeSlot() uint32 {
+func (x *ReplicaStatus) GetOldestIntentHomeShardId() uint32 {
 	if x != nil {
-		return x.OldestIntentHomeSlot
+		return x.OldestIntentHomeShardId
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetOldestIntentKey() []byte {
+	if x != nil {
+		return x.OldestIntentKey
+	}
+	return nil
 }
 
 func (x *ReplicaStatus) GetDecisionCount() uint32 {
@@ -4546,7 +4554,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x10GetStatusRequest\x12#\n" +
 	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\x12$\n" +
 	"\x0eprobed_node_id\x18\n" +
-	" \x01(\rR\fprobedNodeIdJ\x04\b\x02\x10\x03\"\x96\n" +
+	" \x01(\rR\fprobedNodeIdJ\x04\b\x02\x10\x03\"\xc9\n" +
 	"\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
@@ -4591,8 +4599,9 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x12blocked_expiry_key\x18Z \x01(\fR\x10blockedExpiryKey\x120\n" +
 	"\x14suspended_expiry_key\x18d \x01(\fR\x12suspendedExpiryKey\x12!\n" +
 	"\fintent_count\x18e \x01(\rR\vintentCount\x12/\n" +
-	"\x14oldest_intent_age_ms\x18f \x01(\x04R\x11oldestIntentAgeMs\x125\n" +
-	"\x17oldest_intent_home_slot\x18g \x01(\rR\x14oldestIntentHomeSlot\x12%\n" +
+	"\x14oldest_intent_age_ms\x18f \x01(\x04R\x11oldestIntentAgeMs\x12<\n" +
+	"\x1boldest_intent_home_shard_id\x18g \x01(\rR\x17oldestIntentHomeShardId\x12*\n" +
+	"\x11oldest_intent_key\x18i \x01(\fR\x0foldestIntentKey\x12%\n" +
 	"\x0edecision_count\x18h \x01(\rR\rdecisionCountJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\x8c\f\n" +
 	"\n" +
 	"NodeStatus\x126\n" +

@@ -661,7 +661,7 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.LacksSpace = m.LacksSpace
 	r.IntentCount = m.IntentCount
 	r.OldestIntentAgeMs = m.OldestIntentAgeMs
-	r.OldestIntentHomeSlot = m.OldestIntentHomeSlot
+	r.OldestIntentHomeShardId = m.OldestIntentHomeShardId
 	r.DecisionCount = m.DecisionCount
 	if rhs := m.MatchIndexes; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -682,6 +682,11 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.SuspendedExpiryKey = tmpBytes
+	}
+	if rhs := m.OldestIntentKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.OldestIntentKey = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2415,10 +2420,13 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 	if this.OldestIntentAgeMs != that.OldestIntentAgeMs {
 		return false
 	}
-	if this.OldestIntentHomeSlot != that.OldestIntentHomeSlot {
+	if this.OldestIntentHomeShardId != that.OldestIntentHomeShardId {
 		return false
 	}
 	if this.DecisionCount != that.DecisionCount {
+		return false
+	}
+	if string(this.OldestIntentKey) != string(that.OldestIntentKey) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5014,6 +5022,15 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OldestIntentKey) > 0 {
+		i -= len(m.OldestIntentKey)
+		copy(dAtA[i:], m.OldestIntentKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OldestIntentKey)))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xca
+	}
 	if m.DecisionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DecisionCount))
 		i--
@@ -5021,8 +5038,8 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
-	if m.OldestIntentHomeSlot != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestIntentHomeSlot))
+	if m.OldestIntentHomeShardId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OldestIntentHomeShardId))
 		i--
 		dAtA[i] = 0x6
 		i--
@@ -7951,11 +7968,15 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	if m.OldestIntentAgeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestIntentAgeMs))
 	}
-	if m.OldestIntentHomeSlot != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestIntentHomeSlot))
+	if m.OldestIntentHomeShardId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.OldestIntentHomeShardId))
 	}
 	if m.DecisionCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DecisionCount))
+	}
+	l = len(m.OldestIntentKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13406,9 +13427,9 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 			}
 		case 103:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OldestIntentHomeSlot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestIntentHomeShardId", wireType)
 			}
-			m.OldestIntentHomeSlot = 0
+			m.OldestIntentHomeShardId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -13418,7 +13439,7 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OldestIntentHomeSlot |= uint32(b&0x7F) << shift
+				m.OldestIntentHomeShardId |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13442,6 +13463,40 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 105:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestIntentKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OldestIntentKey = append(m.OldestIntentKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.OldestIntentKey == nil {
+				m.OldestIntentKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -22875,9 +22930,9 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 		case 103:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OldestIntentHomeSlot", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestIntentHomeShardId", wireType)
 			}
-			m.OldestIntentHomeSlot = 0
+			m.OldestIntentHomeShardId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -22887,7 +22942,7 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.OldestIntentHomeSlot |= uint32(b&0x7F) << shift
+				m.OldestIntentHomeShardId |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -22911,6 +22966,37 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 105:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OldestIntentKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.OldestIntentKey = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,79 @@
+package sim
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/recovery"
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// startDisjointTransfers keeps transfers in flight between all pairs of shards. None waits for another.
+func (s *simulation) startDisjointTransfers(callerCount int) (stop func()) {
+	return runInBackground(s.ctx, func(ctx context.Context) {
+		var callers sync.WaitGroup
+		defer callers.Wait()
+		for index := range callerCount {
+			random := rand.New(rand.NewPCG(s.options.seed, uint64(index)))
+			callers.Go(func() {
+				for ctx.Err() == nil {
+					shards := random.Perm(s.options.shardCount)
+					s.sendThroughClient(&onelogv1.Request{Operations: []*onelogv1.Operation{
+						{Type: request.Increment, Key: s.getKey(uint32(shards[0]+1), fmt.Sprint("debtor", index)), Delta: -1},
+						{Type: request.Increment, Key: s.getKey(uint32(shards[1]+1), fmt.Sprint("creditor", index)), Delta: 1},
+					}}, time.Second)
+				}
+			})
+		}
+	})
+}
+
+func TestRecover_ReportsTransactionsAndAbortsNoneBeforeAResume(t *testing.T) {
+	runIdleCluster(t, newTransactionOptions(), func(s *simulation) {
+		s.createWorkload()
+		stopTransfers := s.startDisjointTransfers(200)
+		time.Sleep(100 * time.Millisecond)
+		nodeIDs := s.requireAdminClient(s.adminDialer.Dial).GetTopology().Shards[1].NodeIds
+		s.replaceMachines(s.nodes[nodeIDs[0]-1], s.nodes[nodeIDs[1]-1])
+		stopTransfers()
+		time.Sleep(5 * time.Second)
+		result, err := s.recoverWithOptions(recovery.SourceOptions{})
+		require.NoError(s.t, err)
+		isRecovered, waitingCounts := map[uint32]bool{}, map[uint32]uint32{}
+		for _, shard := range result.Shards {
+			isRecovered[shard.ShardID] = true
+		}
+		var hasIntactHome, hasIntactParticipant bool
+		for _, part := range result.TransactionParts {
+			if part.State == recovery.PartWaits {
+				waitingCounts[part.ShardID]++
+				hasIntactHome, hasIntactParticipant = hasIntactHome || !isRecovered[part.HomeShardID], hasIntactParticipant || !isRecovered[part.ShardID]
+				require.Regexp(s.t, `^increment "creditor.*" by 1$`, part.Writes[0])
+			}
+		}
+		require.True(s.t, hasIntactHome && hasIntactParticipant, "%+v", result.TransactionParts)
+
+		s.waitUntilHealthy()
+		time.Sleep(15 * time.Second)
+		status, stuckCounts := s.requireAdminClient(s.adminDialer.Dial).TakeSurvey(s.ctx).GetStatus(), map[uint32]uint32{}
+		for _, shard := range status.Shards {
+			if shard.StuckTransaction != nil {
+				stuckCounts[shard.ID] = shard.StuckTransaction.IntentCount
+			}
+		}
+		require.Equal(s.t, waitingCounts, stuckCounts)
+		require.Contains(s.t, fmt.Sprint(status.Health.Problems), "a transaction is stuck")
+
+		for _, shard := range s.listDataShards() {
+			s.applyRequest(newRequest(&onelogv1.Operation{Type: request.Resume, Key: s.getKey(shard, "resume")}))
+		}
+		s.waitUntil(recoveryTimeout, "the end of all transactions", s.checkTransactionsEnded)
+	})
+}

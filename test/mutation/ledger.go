@@ -1,0 +1,47 @@
+package main
+
+func init() { mutations = append(mutations, ledgerMutations...) }
+
+// ledgerMutations each break one rule of erasures, or of transactions in an export or a recovery.
+var ledgerMutations = []mutation{
+	{
+		name:         "export_ignores_decisions",
+		replacements: []replacement{{"internal/kv/cut.go", "if c.IsCommitted(intent) {", "if false {"}},
+		tests:        []testName{{"test/process", "TestTransfers_BalanceInExportsAndBackupsUnderKillsAndPauses"}},
+	},
+	{
+		name:         "export_commits_undecided_intents",
+		replacements: []replacement{{"internal/kv/cut.go", "if c.IsCommitted(intent) {", "if true {"}},
+		tests:        []testName{{"internal/kv", "TestCut_CommitsExactlyTheDecidedIntentsAndCompletesErasures"}},
+	},
+	{
+		name:         "recovered_participant_presumes_abort",
+		replacements: []replacement{{"internal/kv/suspension.go", "s.suspension.GetLossTimeMs() != 0 &&", "false &&"}},
+		tests:        []testName{{"internal/testkit/sim", "TestRecover_ReportsTransactionsAndAbortsNoneBeforeAResume"}},
+	},
+	{
+		name:         "recovered_home_presumes_abort",
+		replacements: []replacement{{"internal/kv/suspension.go", "preparedAtMs != 0 &&", "false &&"}},
+		tests:        []testName{{"internal/testkit/sim", "TestRecover_ReportsTransactionsAndAbortsNoneBeforeAResume"}},
+	},
+	{
+		name:         "erasure_overtakes_intents",
+		replacements: []replacement{{"internal/kv/erasure_step.go", " && !e.hasTransactionIn(partitionKey)", ""}},
+		tests:        []testName{{"internal/kv", "TestErasure_WaitsForTheIntentsOfItsPartition"}},
+	},
+	{
+		name:         "read_passes_erasure",
+		replacements: []replacement{{"internal/shard/task.go", "if s.state.IsErasing(&task.Task) {", "if false {"}},
+		tests:        []testName{{"internal/testkit/sim", "TestSimulation_ErasesEachPartitionAtomicallyAndOnceUnderFaults"}},
+	},
+	{
+		name:         "new_leader_forgets_erasure",
+		replacements: []replacement{{"internal/kv/evaluator.go", "state.erasures,", "nil,"}},
+		tests:        []testName{{"internal/testkit/sim", "TestSimulation_FinishesAnErasureWhoseLeaderCrashes"}},
+	},
+	{
+		name:         "on_expiry_runs_during_erasure",
+		replacements: []replacement{{"internal/kv/expiry.go", " && !e.erasures.containsKey(key)", ""}},
+		tests:        []testName{{"internal/kv", "TestErasure_RunsNoOnExpiryAndLeavesNoRecord"}},
+	},
+}
