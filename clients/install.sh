@@ -31,6 +31,17 @@ python)
   write_script lint "$source" "'$python' -m flake8 src tests examples setup.py
 cd ../../programs && mypy --strict --cache-dir=/dev/null --config-file ../clients/python/pyproject.toml onelog ./*.py"
   ;;
+node)
+  npm ci --ignore-scripts
+  npm pack --pack-destination "$output"
+  npx --no -- tsc --project test
+  cd "$output/programs"
+  echo '{"private": true, "type": "module"}' >package.json
+  npm install --ignore-scripts --prefer-offline "$output"/*.tgz
+  cp -r "$source"/build/* .
+  write_script run "$output/programs" 'exec node ./*/"$1".js "${@:2}"'
+  write_script lint "$source" "npm run lint"
+  ;;
 *)
   echo "the language is '$language', expected python, node or java" >&2
   exit 2

@@ -28,8 +28,9 @@ def commit_step(client: Client, idempotency_key: str, operations: list[Operation
 
 
 def post_entry(account: str, amount: int, text: str) -> list[Operation]:
-    """Changes a balance, which may not become negative, and adds a line to the statement."""
-    return [Increment(f"{account}/balance", amount, min=0), Append(f"{account}/entries/", f"{amount} {text}")]
+    """Changes a balance, which a debit may not make negative, and adds a line to the statement."""
+    floor = 0 if amount < 0 else None
+    return [Increment(f"{account}/balance", amount, min=floor), Append(f"{account}/entries/", f"{amount} {text}")]
 
 
 def transfer_money(client: Client, transfer_id: str, source: str, destination: str, amount: int) -> None:
@@ -48,7 +49,7 @@ def main() -> None:
         transfer_money(client, "transfer-2", customer, shop, 500)
 
         # The hold of 25 refunds itself after 7 days, unless the capture of 20 replaces it first.
-        hold, refund = f"{customer}/hold/1", [Increment(f"{customer}/balance", 25)]
+        hold, refund = f"{customer}/hold/1", post_entry(customer, 25, "refund-1")
         commit_step(client, "hold-1", [
             *post_entry(customer, -25, "hold-1"),
             Put(hold, "held", if_absent=True, ttl=timedelta(days=7), on_expiry=refund)])

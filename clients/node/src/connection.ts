@@ -1,0 +1,224 @@
+/** One connection to a node. */
+
+import type net from "node:net";
+
+import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
+
+import type { Call } from "./call.js";
+import type { Target } from "./discovery.js";
+import { describeError, dialNode, encodeFrame, FINAL_FLAG, FinalFrame, FrameSplitter, REQUEST_MAGIC } from "./framing.js";
+import * as kv from "./generated/onelog/v1/kv.js";
+
+/** Silence is counted in ticks of the router, so that a pause of this process does not count. */
+export const TICK_INTERVAL_MS = 10;
+const [SUSPECT_TICKS, PING_TICKS, SILENCE_TICKS] = [12, 15, 100];
+/** With 128 operations in each request, a batch then stays within the node's limits. */
+const [MAX_BATCH_COUNT, MAX_BATCH_SIZE] = [512, 1 << 20];
+const [SHED_BATCH_INTERVAL_MS, SHED_LIFETIME_MS] = [10, 1000];
+const REQUESTS_FIELD = 1;
+
+export function getBackoff(failureCount: number, minMs: number, maxMs: number): number {
+  return (Math.min(minMs * 2 ** failureCount, maxMs) * (1 + Math.random())) / 2;
+}
+
+/** A member of the cluster. After a failed connection, it is not dialed before redialTime. */
+export class Node {
+  connection: Connection | undefined;
+  failureCount = 0;
+  redialTime = -Infinity;
+
+  constructor(readonly id: number, readonly address: string) {}
+
+  isUsable(now: number): boolean {
+    return this.connection ? this.connection.silentTicks < SUSPECT_TICKS : now >= this.redialTime;
+  }
+}
+
+export interface Listener {
+  /** Takes the responses out of connection.sent. */
+  handleBatch(connection: Connection, batch: kv.ResponseBatch): void;
+  /** Takes calls that the connection has given up. */
+  handleLoss(connection: Connection, calls: Call[], message: string): void;
+}
+
+/** Batches the attempts for one node. An attempt moves from queued to sent, and leaves with its response. */
+export class Connection {
+  readonly queued = new Map<number, Call>();
+  readonly sent = new Map<number, Call>();
+  /** Set by the answer to the first ping. */
+  isReady = false;
+  /** Set while the node owes an answer. */
+  isAwaiting = true;
+  isClosed = false;
+  silentTicks = 0;
+  readonly #listener: Listener;
+  readonly #socket: net.Socket;
+  readonly #splitter = new FrameSplitter();
+  #isConnected = false;
+  #isFlushScheduled = false;
+  #shedPermilles = { read: 0, write: 0 };
+  #shedCounts = { read: 0, write: 0 };
+  #receiveTime = 0;
+  #nextFlushTime = 0;
+
+  constructor(listener: Listener, readonly node: Node, target: Target) {
+    this.#listener = listener;
+    this.#socket = dialNode(node.address, target.secureContext, REQUEST_MAGIC, target.clusterId, () => {
+      [this.#isConnected, this.silentTicks] = [true, 0];
+      this.sendBatch({ subscribeToLeaders: true });
+    });
+    this.#socket.on("data", (chunk) => this.#handleChunk(chunk)).on("drain", () => this.#scheduleFlush());
+    this.#socket.on("error", (error) => this.close(describeError(error))).on("end", () => this.close("the node has closed the connection"));
+  }
+
+  /** Reports whether a new call is among those that the node has asked not to get, and counts it. */
+  shedCall(call: Call): boolean {
+    const permille = this.#shedPermilles[call.kind];
+    if (permille === 0 || (this.sent.size === 0 && call.startTime - this.#receiveTime > SHED_LIFETIME_MS)) {
+      return false;
+    }
+    const isShed = Math.random() * 1000 < permille;
+    this.#shedCounts[call.kind] += Number(isShed);
+    return isShed;
+  }
+
+  isShedding(): boolean {
+    return this.#shedPermilles.read + this.#shedPermilles.write > 0;
+  }
+
+  addCall(call: Call): void {
+    call.connection = this;
+    this.queued.set(call.requestId, call);
+    this.#scheduleFlush();
+  }
+
+  /** Abandons the call's attempt. A later response to it is ignored. */
+  removeCall(call: Call): void {
+    call.connection = undefined;
+    this.queued.delete(call.requestId);
+    if (this.sent.delete(call.requestId) && call.kind === "write") {
+      call.isUnknown = true;
+    }
+  }
+
+  listCalls(): Call[] {
+    return [...this.sent.values(), ...this.queued.values()];
+  }
+
+  #scheduleFlush(): void {
+    if (this.#isFlushScheduled || !this.isReady || this.queued.size === 0) {
+      return;
+    }
+    this.#isFlushScheduled = true;
+    if (this.isShedding()) {
+      setTimeout(() => this.#flush(), Math.max(this.#nextFlushTime - performance.now(), 1));
+    } else {
+      setImmediate(() => this.#flush());
+    }
+  }
+
+  #flush(): void {
+    const now = performance.now();
+    [this.#isFlushScheduled, this.#nextFlushTime] = [false, now + SHED_BATCH_INTERVAL_MS];
+    while (this.queued.size > 0 && !this.#socket.writableNeedDrain) {
+      const writer = new BinaryWriter();
+      let [count, size] = [0, 0];
+      for (const call of this.queued.values()) {
+        this.queued.delete(call.requestId);
+        this.sent.set(call.requestId, call);
+        const fields = call.attemptFields;
+        fields.id = BigInt(call.requestId);
+        fields.timeoutMs = Math.max(Math.ceil(call.deadline - now), 1);
+        fields.callAgeMs = call.hasKey ? Math.min(Math.floor(call.getAge(now)), 2 ** 32 - 1) : 0;
+        kv.Request.encode(fields, writer.tag(REQUESTS_FIELD, WireType.LengthDelimited).fork().raw(call.encoded)).join();
+        size += call.encoded.length;
+        if (++count === MAX_BATCH_COUNT || size >= MAX_BATCH_SIZE) {
+          break;
+        }
+      }
+      this.sendBatch({ disableForwarding: true }, writer, now);
+    }
+  }
+
+  /** requests has the batch's encoded requests. */
+  sendBatch(fields: Partial<kv.RequestBatch>, requests = new BinaryWriter(), now = performance.now()): void {
+    const batch = kv.RequestBatch.create(fields);
+    batch.sentAtMs = BigInt(Math.floor(now) + 1);
+    [batch.shedReadCount, batch.shedWriteCount] = [this.#shedCounts.read, this.#shedCounts.write];
+    [this.#shedCounts, this.isAwaiting] = [{ read: 0, write: 0 }, true];
+    this.#socket.write(encodeFrame(kv.RequestBatch.encode(batch, requests).finish()));
+  }
+
+  sendPing(): void {
+    if (this.isReady) {
+      this.sendBatch({});
+    }
+  }
+
+  #handleChunk(chunk: Buffer): void {
+    this.silentTicks = 0;
+    try {
+      for (const body of this.#splitter.addChunk(chunk)) {
+        if (!this.isClosed) {
+          this.#handleBatch(kv.ResponseBatch.decode(body));
+        }
+      }
+    } catch (error) {
+      if (error instanceof FinalFrame) {
+        // The node has executed none of the unanswered requests.
+        this.sent.forEach((call, requestId) => this.queued.set(requestId, call));
+        this.sent.clear();
+      }
+      this.close(describeError(error));
+    }
+  }
+
+  #handleBatch(batch: kv.ResponseBatch): void {
+    if (batch.nodeId !== 0 && batch.nodeId !== this.node.id) {
+      throw new Error(`it belongs to node ${batch.nodeId}, expected node ${this.node.id}`);
+    }
+    this.#receiveTime = performance.now();
+    this.#shedPermilles = { read: batch.shedReadPermille, write: batch.shedWritePermille };
+    if (this.node.connection === this && batch.draining) {
+      this.#socket.write(encodeFrame(new Uint8Array(), FINAL_FLAG));
+      this.#detach([...this.queued.values()], "the node is stopping");
+    } else if (this.node.connection === this && !this.isReady) {
+      [this.isReady, this.node.failureCount] = [true, 0];
+      this.#scheduleFlush();
+    }
+    this.#listener.handleBatch(this, batch);
+    this.isAwaiting = this.sent.size > 0 || !this.isReady;
+  }
+
+  /** Counts one tick, and reports whether the node is silent and was pinged. */
+  checkSilence(): boolean {
+    this.silentTicks += Number(this.isAwaiting);
+    // The timeout of a handshake doubles after each failure.
+    if (this.silentTicks >= SILENCE_TICKS << (this.#isConnected ? 0 : Math.min(this.node.failureCount, 3))) {
+      this.close("the node does not answer");
+    } else if (this.silentTicks > 0 && this.silentTicks % PING_TICKS === 0) {
+      this.sendPing();
+      return true;
+    }
+    return false;
+  }
+
+  close(message: string): void {
+    if (!this.isClosed) {
+      this.isClosed = true;
+      this.#socket.destroy();
+      this.#detach(this.listCalls(), message);
+    }
+  }
+
+  /** Takes no further calls, and returns calls to the listener. */
+  #detach(calls: Call[], message: string): void {
+    this.isReady = false;
+    if (this.node.connection === this) {
+      this.node.connection = undefined;
+      this.node.redialTime = performance.now() + getBackoff(this.node.failureCount++, 100, 800);
+    }
+    calls.forEach((call) => this.removeCall(call));
+    this.#listener.handleLoss(this, calls, `${this.node.address}: ${message}`);
+  }
+}
