@@ -47,7 +47,7 @@ type bank struct {
 }
 
 func (b *bank) getKey(account int, suffix string) string {
-	return fmt.Sprintf("{%s}%d/%s", b.name, account, suffix)
+	return fmt.Sprintf("{%s:%d}/%s", b.name, account, suffix)
 }
 
 func (b *bank) runWorker(ctx context.Context, worker int) {

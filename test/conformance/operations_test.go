@@ -20,10 +20,13 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
+// internalTypes are the operations that only the command line and the nodes send.
+var internalTypes = []onelogv1.OperationType{onelogv1.OperationType_OPERATION_TYPE_UNSPECIFIED, onelogv1.OperationType_OPERATION_TYPE_RESUME}
+
 func TestOperations_AreAllSupported(t *testing.T) {
 	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3})
 	runForEachLibrary(t, func(t *testing.T, current library) {
-		to, sentTypes := newTarget(cluster).addProxies(t), map[onelogv1.OperationType]bool{onelogv1.OperationType_OPERATION_TYPE_UNSPECIFIED: true}
+		to, sentTypes := newTarget(cluster).addProxies(t), map[onelogv1.OperationType]bool{}
 		to.proxies.setActions(func(attempt *onelogv1.Request) action {
 			for _, operation := range attempt.Operations {
 				sentTypes[operation.Type] = true
@@ -33,13 +36,14 @@ func TestOperations_AreAllSupported(t *testing.T) {
 		})
 		d := current.startDriver(t, to)
 		for index, check := range []func(driver, string){
-			checkRecords, checkConditions, checkCounters, checkTransactions, checkIdempotencyKeys, checkExpiry, checkScans, checkLimits,
+			checkRecords, checkConditions, checkCounters, checkTransactions, checkIdempotencyKeys, checkErasure, checkExpiry, checkScans, checkLimits,
 		} {
 			check(d, fmt.Sprintf("{%s:%d:é𝄞}/", current.name, index))
 		}
 		to.proxies.clearActions()
 		for number, name := range onelogv1.OperationType_name {
-			assert.True(t, sentTypes[onelogv1.OperationType(number)], "add %s to the libraries in clients/, their drivers and this test", name)
+			kind := onelogv1.OperationType(number)
+			assert.True(t, sentTypes[kind] || slices.Contains(internalTypes, kind), "add %s to the libraries in clients/ and this test, or to internalTypes", name)
 		}
 	})
 }
@@ -126,6 +130,20 @@ func checkTransactions(d driver, prefix string) {
 	debit.Min = new(int64(0))
 	require.EqualValues(d.t, 1, d.requireOutcome(request.ConditionFailed, newRequest(newIncrement(prefix+"b", 8), debit)).FailedIndex)
 	d.requireValue("", prefix+"b")
+
+	other := "{other:" + prefix[1:]
+	debit.Delta, debit.OmitsResults = -2, true
+	require.Zero(d.t, d.requireApplied(debit, newIncrement(other, 2))[0].Counter)
+	results = d.requireApplied(newGet(other), newGet(prefix+"a"))
+	require.Equal(d.t, "2 5", fmt.Sprintf("%s %s", results[0].Value, results[1].Value))
+}
+
+func checkErasure(d driver, prefix string) {
+	credit := newKeyedRequest("credit", newIncrement(prefix+"a", 3))
+	require.False(d.t, d.requireOutcome(request.Applied, credit).Results[0].IsErased)
+	d.requireApplied(newOperation(request.Erase, prefix, ""))
+	require.True(d.t, d.requireOutcome(request.Applied, credit).Results[0].IsErased)
+	d.requireValue("", prefix+"a")
 }
 
 func checkIdempotencyKeys(d driver, prefix string) {

@@ -73,7 +73,6 @@ export class Call {
   sequence = 0;
   requestId = 0;
   term = 0n;
-  nextNodeId = 0;
   failureCount = 0;
   overloadCount = 0;
   renewalCount = 0;

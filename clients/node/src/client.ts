@@ -8,7 +8,7 @@ import { createError, NotAppliedError, type OneLogError } from "./errors.js";
 import { type ChangeBatch, type FeedOptions, readBatches } from "./feed.js";
 import { parseAddress } from "./framing.js";
 import * as kv from "./generated/onelog/v1/kv.js";
-import { type Conditions, type IncrementOptions, Operation, type PutOptions, type TtlOptions } from "./operation.js";
+import { type AppendOptions, type Conditions, type IncrementOptions, Operation, type PutOptions } from "./operation.js";
 import { convertDuration, convertInteger, createRecord, encodeValue, type Integer, type StoredRecord, type Value } from "./record.js";
 import { Router } from "./router.js";
 
@@ -126,11 +126,16 @@ export class Client {
   }
 
   /** Executes Operation.append, and returns the new record's key and version. */
-  async append(prefix: string, value: Value, options?: TtlOptions & WriteOptions): Promise<StoredRecord> {
+  async append(prefix: string, value: Value, options?: AppendOptions & WriteOptions): Promise<StoredRecord> {
     return await this.#executeOperation(Operation.append(prefix, value, options), options);
   }
 
-  /** Applies all operations or none, and returns one record for each. Later operations see earlier ones. */
+  /** Removes every record of the partition of key, without running onExpiry, and the values in its stored results. */
+  async erase(key: string, options?: WriteOptions): Promise<void> {
+    await this.#executeOperation(new Operation(kv.OperationType.ERASE, key), options);
+  }
+
+  /** Applies all operations or none, in any shards, and returns one record for each. Later operations see earlier ones. */
   async transact(operations: readonly Operation[], options?: WriteOptions): Promise<StoredRecord[]> {
     const keys = operations.map(({ key }) => key);
     const { results } = checkOutcome(await this.#sendOperations(operations, options), keys);

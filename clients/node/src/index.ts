@@ -14,5 +14,5 @@ export type { CallOptions, ConnectOptions, Consistency, ReadOptions, Resolution,
 export { ConditionFailedError, NotAppliedError, OneLogError, RequestError, UnknownOutcomeError } from "./errors.js";
 export type { Change, ChangeBatch, ChangeSet, FeedOptions } from "./feed.js";
 export { Operation } from "./operation.js";
-export type { Conditions, IncrementOptions, PutOptions, TtlOptions } from "./operation.js";
+export type { AppendOptions, Conditions, IncrementOptions, PutOptions, TtlOptions } from "./operation.js";
 export type { Integer, StoredRecord, Value } from "./record.js";

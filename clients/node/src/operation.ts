@@ -20,7 +20,15 @@ export interface PutOptions extends Conditions, TtlOptions {
   onExpiry?: readonly Operation[];
 }
 
-export interface IncrementOptions extends TtlOptions {
+export interface AppendOptions extends TtlOptions {
+  /**
+   * Leaves the result empty, as it is outside the first operation's partition key. An increment then need not wait for
+   * other transactions on its counter.
+   */
+  omitResult?: boolean;
+}
+
+export interface IncrementOptions extends AppendOptions {
   /** The least result. */
   min?: Integer;
   /** The greatest result. */
@@ -36,9 +44,10 @@ export class Operation {
   readonly message: kv.Operation;
 
   /** @internal */
-  constructor(type: kv.OperationType, readonly key: string, options: Conditions & TtlOptions = {}) {
+  constructor(type: kv.OperationType, readonly key: string, options: Conditions & AppendOptions = {}) {
     const { ifAbsent, ifPresent, ifVersion, ifValue, ttlMs } = options;
     const message = (this.message = { ...DEFAULTS, type, key: encodeValue("key", key), ttlMs: convertDuration("ttlMs", ttlMs) });
+    message.omitsResults = options.omitResult ?? false;
     if (Number(!!ifAbsent) + Number(!!ifPresent) + Number(ifVersion !== undefined) + Number(ifValue !== undefined) > 1) {
       throw new TypeError("an operation takes at most one of ifAbsent, ifPresent, ifVersion and ifValue");
     } else if (ifAbsent || ifPresent) {
@@ -88,7 +97,7 @@ export class Operation {
   }
 
   /** Creates a record under prefix plus 20 digits that only grow. prefix must contain a complete partition key. */
-  static append(prefix: string, value: Value, options?: TtlOptions): Operation {
+  static append(prefix: string, value: Value, options?: AppendOptions): Operation {
     const operation = new Operation(kv.OperationType.APPEND, prefix, options);
     operation.message.value = encodeValue("value", value);
     return operation;

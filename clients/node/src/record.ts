@@ -18,6 +18,8 @@ export interface StoredRecord {
   readonly version: bigint;
   /** Set by a get or scan of a record with a TTL. */
   readonly expiresAt: Date | undefined;
+  /** Set instead of the fields above, in the repeat of a write whose partition was erased since. */
+  readonly isErased: boolean;
 }
 
 const EMPTY = Buffer.alloc(0);
@@ -65,5 +67,6 @@ export function createRecord(key: string, result: kv.Result): StoredRecord {
     counter: result.counter,
     version: result.version,
     expiresAt: convertTime(result.expiresAtMs),
+    isErased: result.isErased,
   };
 }

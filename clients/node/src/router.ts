@@ -15,11 +15,17 @@ const [MIN_REFRESH_INTERVAL_MS, REFRESH_INTERVAL_MS, STANDBY_REDIAL_DELAY_MS] = 
 /** A retry after a refusal for overload costs 10, and a successful request earns 1. */
 const [RETRY_COST, INITIAL_RETRY_CREDIT, MAX_RETRY_CREDIT] = [10, 200, 10_000];
 const TRANSIENT_CODES = [ErrorCode.NOT_LEADER, ErrorCode.UNAVAILABLE, ErrorCode.TIMEOUT];
+const CALL_REASONS = [RefusalReason.READ_FAILED, RefusalReason.KEY_LOCKED, RefusalReason.PARTICIPANT_FAILED];
 /** A refusal with one of these codes holds for all attempts. */
 const DEFINITE_CODES = [ErrorCode.NOT_INTEGER, ErrorCode.OVERFLOW, ErrorCode.TOO_LARGE, ErrorCode.IDEMPOTENCY_MISMATCH, ErrorCode.CANCELLED];
 
 function createFailure(code: ErrorCode, message: string, reason?: RefusalReason): kv.Error {
   return kv.Error.create({ code, message, reason });
+}
+
+/** Reports whether failure is transient, and not about the keys of one call. */
+function concernsLeader(failure: kv.Error | undefined): boolean {
+  return failure !== undefined && TRANSIENT_CODES.includes(failure.code) && !CALL_REASONS.includes(failure.reason);
 }
 
 const CLOSED_FAILURE = createFailure(ErrorCode.UNAVAILABLE, "the client is closed", RefusalReason.CLIENT_CLOSED);
@@ -123,8 +129,7 @@ export class Router implements Listener {
 
   #sendAttempt(call: Call, now: number): void {
     const { shard } = call;
-    let nodeId = call.nextNodeId || shard.leaderId;
-    call.nextNodeId = 0;
+    let nodeId = shard.leaderId;
     call.term = shard.term;
     if (call.acceptsFollower) {
       nodeId = this.#getNextReplica(shard, shard.replicaIds[Math.floor(Math.random() * shard.replicaIds.length)], now);
@@ -136,8 +141,8 @@ export class Router implements Listener {
     }
     const connection = this.#connectNode(nodeId, now);
     if (!connection) {
-      const failure = call.lastError ?? createFailure(ErrorCode.UNAVAILABLE, `node ${nodeId} is unreachable`, RefusalReason.CONNECTION_FAILED);
-      return this.#retryCall(call, nodeId, failure, true, now);
+      const failure = createFailure(ErrorCode.UNAVAILABLE, `node ${nodeId} is unreachable`, RefusalReason.CONNECTION_FAILED);
+      return this.#retryCall(call, nodeId, failure, now);
     }
     call.requestId = ++this.#lastRequestId;
     connection.addCall(call);
@@ -200,7 +205,7 @@ export class Router implements Listener {
       this.#connections.delete(connection);
     }
     const [now, failure] = [performance.now(), createFailure(ErrorCode.UNAVAILABLE, message, RefusalReason.CONNECTION_FAILED)];
-    calls.forEach((call) => this.#retryCall(call, connection.node.id, failure, true, now));
+    calls.forEach((call) => this.#retryCall(call, connection.node.id, failure, now));
   }
 
   #handleResponse(call: Call, connection: Connection, response: kv.Response, now: number): void {
@@ -208,8 +213,7 @@ export class Router implements Listener {
     if (call.isUnknown && response.isPastRetention) {
       return this.#failCall(call, createFailure(ErrorCode.SESSION_EXPIRED, "the retention of the idempotency key has ended"));
     }
-    const isTransient = response.error !== undefined && TRANSIENT_CODES.includes(response.error.code);
-    if (call.shard.isLeaderless && !call.acceptsFollower && !isTransient) {
+    if (call.shard.isLeaderless && !call.acceptsFollower && !concernsLeader(response.error)) {
       [call.shard.leaderId, call.shard.isLeaderless] = [connection.node.id, false];
     }
     if (outcome === Outcome.APPLIED || outcome === Outcome.CONDITION_FAILED) {
@@ -221,8 +225,8 @@ export class Router implements Listener {
       return this.#sendAttempt(call, now);
     }
     call.isUnknown ||= outcome !== Outcome.NOT_APPLIED && call.kind === "write";
-    if (isTransient) {
-      this.#retryCall(call, connection.node.id, failure, failure.code === ErrorCode.NOT_LEADER, now);
+    if (TRANSIENT_CODES.includes(failure.code)) {
+      this.#retryCall(call, connection.node.id, failure, now);
     } else if (failure.code === ErrorCode.OVERLOADED && (call.isUnknown || this.#takeRetry(call, connection))) {
       call.lastError = failure;
       this.#delayed.set(call, now + getBackoff(call.overloadCount++, 10, 320));
@@ -257,11 +261,9 @@ export class Router implements Listener {
     return true;
   }
 
-  #retryCall(call: Call, nodeId: number, failure: kv.Error, isLeaderLost: boolean, now: number): void {
+  #retryCall(call: Call, nodeId: number, failure: kv.Error, now: number): void {
     const { shard } = call;
-    if (!isLeaderLost && !shard.isLeaderless) {
-      call.nextNodeId = this.#getNextReplica(shard, nodeId, now);
-    } else if (!call.acceptsFollower && call.term === shard.term) {
+    if (concernsLeader(failure) && !call.acceptsFollower && call.term === shard.term) {
       if (failure.leaderNodeId !== 0 && this.#isUsable(failure.leaderNodeId, now)) {
         [shard.leaderId, shard.isLeaderless] = [failure.leaderNodeId, false];
       } else if (shard.leaderId === nodeId) {

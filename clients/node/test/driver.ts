@@ -22,7 +22,7 @@ function callMethod<Result>(
 ): Result {
   const { type, key, value, delta, min, max, condition, expectedVersion, expectedValue, ttlMs, onExpiry } = operation;
   const options = {
-    ...callOptions, min, max, ttlMs: Number(ttlMs) || undefined,
+    ...callOptions, min, max, omitResult: operation.omitsResults, ttlMs: Number(ttlMs) || undefined,
     ifAbsent: condition === kv.Condition.ABSENT, ifPresent: condition === kv.Condition.PRESENT,
     ifVersion: condition === kv.Condition.VERSION ? expectedVersion : undefined,
     ifValue: condition === kv.Condition.VALUE ? expectedValue : undefined,

@@ -1,4 +1,4 @@
-"""The driver of test/conformance. Its argument selects the client: threads or asyncio."""
+"""The driver of test/conformance. Its first argument selects the client: threads or asyncio."""
 
 import asyncio
 import base64
@@ -8,11 +8,11 @@ import sys
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
-from datetime import timedelta
+from datetime import datetime, timedelta
 from typing import Any
 
 import onelog
-from onelog.v1 import kv_pb2 as kv
+from onelog.v1 import feed_pb2 as feed, kv_pb2 as kv
 
 BOUNDS = ("min", "max")
 ENDPOINTS = os.environ["ONELOG_ENDPOINTS"]
@@ -29,6 +29,8 @@ def describe_operation(operation: kv.Operation) -> tuple[str, list[Any], dict[st
     if operation.condition:
         condition = kv.Condition.Name(operation.condition).lower().removeprefix("condition_")
         options["if_" + condition] = getattr(operation, "expected_" + condition, True)
+    if operation.omits_results:
+        options["omit_result"] = True
     if operation.ttl_ms:
         options["ttl"] = timedelta(milliseconds=operation.ttl_ms)
     if operation.on_expiry:
@@ -60,14 +62,23 @@ def call_method(client: Any, request: kv.Request) -> Any:
     return getattr(client, name)(*arguments, **operation_options, **options)
 
 
+def convert_time(time: datetime | None) -> int:
+    return round(time.timestamp() * 1000) if time else 0
+
+
+def print_message(message: Any) -> None:
+    sys.stdout.buffer.write(base64.b64encode(message.SerializeToString()) + b"\n")
+    sys.stdout.buffer.flush()
+
+
 def add_result(response: kv.Response, result: Any) -> None:
     if isinstance(result, onelog.Resolution):
         set_outcome(response, response.resolution, result.error)
         add_result(response, result.records)
     elif isinstance(result, onelog.Record):
-        expires_at_ms = round(result.expires_at.timestamp() * 1000) if result.expires_at else 0
         response.results.add(key=result.key.encode(), value=result.value, counter=result.counter,
-                             version=result.version, expires_at_ms=expires_at_ms)
+                             version=result.version, expires_at_ms=convert_time(result.expires_at),
+                             is_erased=result.is_erased)
     elif result is None:
         response.results.add()
     else:
@@ -96,8 +107,32 @@ def answer_request(line: bytes) -> Iterator[tuple[kv.Request, kv.Response]]:
         set_outcome(response, response, error)
     except Exception as error:
         response.outcome, response.error.message = kv.OUTCOME_UNSPECIFIED, repr(error)
-    sys.stdout.buffer.write(base64.b64encode(response.SerializeToString()) + b"\n")
-    sys.stdout.buffer.flush()
+    print_message(response)
+
+
+@contextmanager
+def read_changes(client: Any) -> Iterator[Any]:
+    request = feed.ChangesRequest.FromString(base64.b64decode(sys.argv[2]))
+    try:
+        yield client.read_changes(request.prefix.decode(), cursor=request.cursor, from_snapshot=request.from_snapshot,
+                                  consumer_index=request.consumer_index, consumer_count=request.consumer_count)
+    except onelog.NotAppliedError as error:
+        print_message(feed.ChangeBatch(failure=feed.FeedFailure(code=error.code, message=error.message)))
+
+
+def print_batch(batch: onelog.ChangeBatch) -> None:
+    message = feed.ChangeBatch(cursor=batch.cursor)
+    if batch.cut_time:
+        message.cut.time_ms = convert_time(batch.cut_time)
+    for source in batch.change_sets:
+        changes = message.change_sets.add(
+            shard=source.shard, index=source.log_index, time_ms=convert_time(source.time),
+            idempotency_key=source.idempotency_key.encode(), transaction_id=source.transaction_id,
+            is_snapshot=source.is_snapshot).changes
+        for change in source.changes:
+            changes.add(type="TYPE_" + change.type.upper(), key=change.key.encode(), value=change.value,
+                        delta=change.delta, version=change.version, expires_at_ms=convert_time(change.expires_at))
+    print_message(message)
 
 
 def load_tls() -> ssl.SSLContext | None:
@@ -113,11 +148,19 @@ def serve_with_threads() -> None:
         with answer_request(line) as (request, response):
             add_result(response, call_method(client, request))
 
+    def print_changes() -> None:
+        with read_changes(client) as batches:
+            for batch in batches:
+                print_batch(batch)
+
     with ThreadPoolExecutor(100) as pool:
         with onelog.Client.connect(ENDPOINTS, tls=load_tls(), timeout=600) as client:
             print("ready", flush=True)
+            changes = [pool.submit(print_changes) for _ in sys.argv[2:]]
             for line in sys.stdin.buffer:
                 pool.submit(execute_line, line)
+        for future in changes:
+            future.result()
 
 
 async def serve_with_asyncio() -> None:
@@ -126,9 +169,16 @@ async def serve_with_asyncio() -> None:
             result = call_method(client, request)
             add_result(response, [record async for record in result] if request.HasField("scan") else await result)
 
+    async def print_changes() -> None:
+        with read_changes(client) as batches:
+            async for batch in batches:
+                print_batch(batch)
+
     async with asyncio.TaskGroup() as group:
         async with await onelog.AsyncClient.connect(ENDPOINTS, tls=load_tls(), timeout=600) as client:
             print("ready", flush=True)
+            if sys.argv[2:]:
+                group.create_task(print_changes())
             while line := await asyncio.to_thread(sys.stdin.buffer.readline):
                 group.create_task(execute_line(line))
 

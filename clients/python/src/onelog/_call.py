@@ -51,7 +51,7 @@ class Call:
 
     __slots__ = (
         "request", "size", "is_read", "accepts_follower", "has_key", "on_done", "start_time", "wall_start_time",
-        "deadline", "shard", "sequence", "connection", "request_id", "term", "next_node_id", "is_unknown", "last_error",
+        "deadline", "shard", "sequence", "connection", "request_id", "term", "is_unknown", "last_error",
         "failure_count", "overload_count", "renewal_count", "key",
     )
     shard: Shard
@@ -75,7 +75,7 @@ class Call:
         self.last_error: kv.Error | None = None
         # Set once an attempt of a write may have taken effect without a known result.
         self.is_unknown = False
-        self.sequence = self.request_id = self.term = self.next_node_id = 0
+        self.sequence = self.request_id = self.term = 0
         self.failure_count = self.overload_count = self.renewal_count = 0
 
     def get_age(self, now: float) -> float:

@@ -80,15 +80,21 @@ class Delete(Operation):
 
 
 class Increment(Operation):
-    """Adds delta to a counter, if the result is within min and max. An absent key counts as 0, and then gets ttl."""
+    """Adds delta to a counter, if the result is within min and max. An absent key counts as 0, and then gets ttl.
+
+    With omit_result, or outside the first operation's partition key, the result has no counter and no version. The
+    increment then need not wait for other transactions on its counter.
+    """
 
     def __init__(
         self, key: str, delta: int, *, min: int | None = None, max: int | None = None, if_present: bool = False,
-        ttl: timedelta | None = None,
+        ttl: timedelta | None = None, omit_result: bool = False,
     ) -> None:
         super().__init__(kv.OPERATION_TYPE_INCREMENT, key, ttl)
         message = self._message
         message.delta = delta
+        if omit_result:
+            message.omits_results = True
         if min is not None:
             message.min = min
         if max is not None:
@@ -111,6 +117,8 @@ class Check(Operation):
 class Append(Operation):
     """Creates a record under prefix plus 20 digits that only grow. prefix must contain a complete partition key."""
 
-    def __init__(self, prefix: str, value: bytes | str, *, ttl: timedelta | None = None) -> None:
+    def __init__(
+        self, prefix: str, value: bytes | str, *, ttl: timedelta | None = None, omit_result: bool = False
+    ) -> None:
         super().__init__(kv.OPERATION_TYPE_APPEND, prefix, ttl)
-        self._message.value = encode_text(value)
+        self._message.value, self._message.omits_results = encode_text(value), omit_result

@@ -21,6 +21,8 @@ class Record(NamedTuple):
     """Grows with each change of the key. 0 means absent."""
     expires_at: datetime | None
     """Set by a get or scan of a record with a TTL."""
+    is_erased: bool
+    """Set instead of the fields above, in the repeat of a write whose partition was erased since."""
 
 
 def encode_text(text: str | bytes) -> bytes:
@@ -39,4 +41,5 @@ def create_record(key: str, result: kv.Result) -> Record:
     """The result's own key, if it has one, replaces key."""
     own_key, expires_at_ms = result.key, result.expires_at_ms
     expires_at = convert_time(expires_at_ms) if expires_at_ms else None
-    return Record(decode_text(own_key) if own_key else key, result.value, result.counter, result.version, expires_at)
+    key = decode_text(own_key) if own_key else key
+    return Record(key, result.value, result.counter, result.version, expires_at, result.is_erased)

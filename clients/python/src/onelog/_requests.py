@@ -96,11 +96,11 @@ def delete(
 
 def increment(
     key: str, delta: int, *, min: int | None = None, max: int | None = None, if_present: bool = False,
-    ttl: timedelta | None = None,
+    ttl: timedelta | None = None, omit_result: bool = False,
     idempotency_key: str | None = None, retention: timedelta | None = None, timeout: float | None = None,
 ) -> Plan[Record]:
     """Executes an Increment, and returns the new counter and version."""
-    operation = Increment(key, delta, min=min, max=max, if_present=if_present, ttl=ttl)
+    operation = Increment(key, delta, min=min, max=max, if_present=if_present, ttl=ttl, omit_result=omit_result)
     return _plan_operation(operation, idempotency_key, retention, timeout)
 
 
@@ -112,11 +112,22 @@ def append(
     return _plan_operation(Append(prefix, value, ttl=ttl), idempotency_key, retention, timeout)
 
 
+def erase(
+    key: str, *, idempotency_key: str | None = None, retention: timedelta | None = None, timeout: float | None = None
+) -> Plan[None]:
+    """Removes every record of the partition of key, without running on_expiry, and the values in its stored results."""
+    request = _create_request((Operation(kv.OPERATION_TYPE_ERASE, key),), idempotency_key, retention)
+    return request, timeout, _check_outcome
+
+
 def transact(
     operations: Sequence[Operation], *,
     idempotency_key: str | None = None, retention: timedelta | None = None, timeout: float | None = None,
 ) -> Plan[list[Record]]:
-    """Applies all operations or none, and returns one record for each. Later operations see earlier ones."""
+    """Applies all operations or none, and returns one record for each. Later operations see earlier ones.
+
+    The keys can be in any shards. The first operation's partition key scopes idempotency_key.
+    """
     steps = tuple(operations)
 
     def decode(response: kv.Response) -> list[Record]:

@@ -20,6 +20,7 @@ _MIN_REFRESH_INTERVAL, _REFRESH_INTERVAL, _STANDBY_REDIAL_DELAY = 0.5, 60, 10
 # A retry after a refusal for overload costs 10, and a successful request earns 1.
 _RETRY_COST, _INITIAL_RETRY_CREDIT, _MAX_RETRY_CREDIT = 10, 200, 10_000
 _TRANSIENT_CODES = (kv.ERROR_CODE_NOT_LEADER, kv.ERROR_CODE_UNAVAILABLE, kv.ERROR_CODE_TIMEOUT)
+_CALL_REASONS = (kv.REFUSAL_REASON_READ_FAILED, kv.REFUSAL_REASON_KEY_LOCKED, kv.REFUSAL_REASON_PARTICIPANT_FAILED)
 # A refusal with one of these codes holds for all attempts.
 _DEFINITE_CODES = (kv.ERROR_CODE_NOT_INTEGER, kv.ERROR_CODE_OVERFLOW, kv.ERROR_CODE_TOO_LARGE,
                    kv.ERROR_CODE_IDEMPOTENCY_MISMATCH, kv.ERROR_CODE_CANCELLED)
@@ -29,6 +30,11 @@ CLOSED_ERROR = kv.Error(
 
 def get_backoff(failure_count: int, limit: float = 0.08) -> float:
     return random.uniform(0.5, 1) * min(0.01 * (1 << min(failure_count, 5)), limit)
+
+
+def _concerns_leader(error: kv.Error) -> bool:
+    """Reports whether error is transient, and not about the keys of one call."""
+    return error.code in _TRANSIENT_CODES and error.reason not in _CALL_REASONS
 
 
 class Router:
@@ -119,7 +125,7 @@ class Router:
 
     def _send_attempt(self, call: Call, now: float) -> None:
         shard = call.shard
-        node_id, call.next_node_id, call.term = call.next_node_id or shard.leader_id, 0, shard.term
+        node_id, call.term = shard.leader_id, shard.term
         if call.accepts_follower:
             node_id = self._get_next_replica(shard, random.choice(shard.replica_ids), now)
         elif shard.is_leaderless:
@@ -129,8 +135,8 @@ class Router:
             shard.probe_times[call.is_read] = now + get_backoff(3)
         connection = self._connect_node(node_id, now)
         if not connection:
-            error = call.last_error or _create_connection_error(f"node {node_id} is unreachable")
-            return self._retry_call(call, node_id, error, True, now)
+            error = _create_connection_error(f"node {node_id} is unreachable")
+            return self._retry_call(call, node_id, error, now)
         call.request_id = next(self._request_ids)
         connection.add_call(call)
         standby = shard.standby
@@ -177,14 +183,14 @@ class Router:
             self._connections.discard(connection)
         now, error = time.monotonic(), _create_connection_error(message)
         for call in calls:
-            self._retry_call(call, connection.node.id, error, True, now)
+            self._retry_call(call, connection.node.id, error, now)
 
     def _handle_response(self, call: Call, connection: Connection, response: kv.Response, now: float) -> None:
         outcome, shard = response.outcome, call.shard
         if call.is_unknown and response.is_past_retention:
             return self._fail_call(call, kv.Error(
                 code=kv.ERROR_CODE_SESSION_EXPIRED, message="the retention of the idempotency key has ended"))
-        if shard.is_leaderless and not call.accepts_follower and response.error.code not in _TRANSIENT_CODES:
+        if shard.is_leaderless and not call.accepts_follower and not _concerns_leader(response.error):
             shard.leader_id, shard.is_leaderless = connection.node.id, False
         if outcome == kv.OUTCOME_APPLIED or outcome == kv.OUTCOME_CONDITION_FAILED:
             self._retry_credit += self._retry_credit < _MAX_RETRY_CREDIT
@@ -194,7 +200,7 @@ class Router:
             return self._send_attempt(call, now)
         call.is_unknown |= outcome != kv.OUTCOME_NOT_APPLIED and not call.is_read
         if error.code in _TRANSIENT_CODES:
-            self._retry_call(call, connection.node.id, error, error.code == kv.ERROR_CODE_NOT_LEADER, now)
+            self._retry_call(call, connection.node.id, error, now)
         elif error.code == kv.ERROR_CODE_OVERLOADED and (call.is_unknown or self._take_retry(call, connection)):
             call.last_error, self._delayed[call] = error, now + get_backoff(call.overload_count, 0.32)
             call.overload_count += 1
@@ -223,11 +229,9 @@ class Router:
         self._retry_credit -= _RETRY_COST
         return True
 
-    def _retry_call(self, call: Call, node_id: int, error: kv.Error, is_leader_lost: bool, now: float) -> None:
+    def _retry_call(self, call: Call, node_id: int, error: kv.Error, now: float) -> None:
         shard = call.shard
-        if not is_leader_lost and not shard.is_leaderless:
-            call.next_node_id = self._get_next_replica(shard, node_id, now)
-        elif not call.accepts_follower and call.term == shard.term:
+        if _concerns_leader(error) and not call.accepts_follower and call.term == shard.term:
             if error.leader_node_id and self._is_usable(error.leader_node_id, now):
                 shard.leader_id, shard.is_leaderless = error.leader_node_id, False
             elif shard.leader_id == node_id:
