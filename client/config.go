@@ -32,7 +32,15 @@ type Config struct {
 	MaxOutstandingBytes int64
 }
 
+// sessionCacheSize exceeds the node count of a large cluster.
+const sessionCacheSize = 256
+
 func (c Config) getDialer() rpc.Dialer {
+	// A resumed session would keep a certificate that GetClientCertificate has replaced.
+	if c.TLS != nil && c.TLS.ClientSessionCache == nil && c.TLS.GetClientCertificate == nil {
+		c.TLS = c.TLS.Clone()
+		c.TLS.ClientSessionCache = tls.NewLRUClientSessionCache(sessionCacheSize)
+	}
 	if c.DialContext == nil {
 		return rpc.Dialer{Network: network.TCP{}, TLS: c.TLS}
 	}

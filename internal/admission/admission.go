@@ -1,5 +1,5 @@
-// Package admission bounds the queueing delay of requests. A Controller does so for a node. Leaders and clients
-// apply a Limiter to a single hot shard. See journal/node-admission.md and journal/overload-delay.md.
+// Package admission bounds the queueing delay of requests. A Controller does so for a node, with a Limiter.
+// See journal/node-admission.md and journal/overload-delay.md.
 package admission
 
 import (
@@ -120,27 +120,16 @@ func (l *Limiter) recordUsualArrivals(ended window) {
 	}
 }
 
-// IsWithinLimit decides on a request that would make requestCount in progress. A limit of 0 admits all.
+// isWithinLimit decides on a request that would make requestCount in progress. A limit of 0 admits all.
 //
 // The last slot is given at random. Otherwise the successor of a finished request
 // would always take it at once, and a caller that retries after a delay would starve.
-func IsWithinLimit(requestCount, limit int) bool {
+func isWithinLimit(requestCount, limit int) bool {
 	return limit == 0 || requestCount < limit || requestCount == limit && rand.N(2) == 0
-}
-
-// AdmitRequest records an arrival, and applies limitPercent of the limit to it.
-func (l *Limiter) AdmitRequest(requestCount, limitPercent int) bool {
-	l.RecordArrivals(1)
-	return IsWithinLimit(requestCount, l.limit*limitPercent/100)
 }
 
 // GetLimit returns the most requests that may be in progress, or 0 without overload.
 func (l *Limiter) GetLimit() int { return l.limit }
-
-// IsFarExceeded reports whether requestCount still includes the backlog from before the limit.
-func (l *Limiter) IsFarExceeded(requestCount int) bool {
-	return l.limit != 0 && requestCount > 2*l.limit
-}
 
 // RecordArrivals counts new requests, admitted or not.
 func (l *Limiter) RecordArrivals(count int) { l.current.arrivalCount += count }
@@ -245,7 +234,7 @@ func (l *Limiter) continueOverload(ended window, requestCount int) {
 	}
 	recent, finishedCount := l.recent, float64(l.recent.finishedCount)
 	hasExcess := float64(recent.getExcessCount()) > finishedCount/marginDivisor+math.Sqrt(finishedCount)
-	if hasExcess && float64(recent.arrivalCount) > l.growth.getFinishedIn(recent.durationMs) || l.IsFarExceeded(requestCount) {
+	if hasExcess && float64(recent.arrivalCount) > l.growth.getFinishedIn(recent.durationMs) || requestCount > 2*l.limit {
 		l.recent, l.windowCount = window{}, overloadWindowCount
 	} else {
 		l.endOverload()
@@ -262,3 +251,4 @@ func (l *Limiter) getBacklogRate() float64 {
 	}
 	return l.growth.getFinishedIn(1000)
 }
+

@@ -46,7 +46,8 @@ func newQueueModel(loadPercents ...int) *queueModel {
 }
 
 func (m *queueModel) submitRequest(f *flow) (isAdmitted bool) {
-	if isAdmitted = f.AdmitRequest(f.requestCount+1, 100); isAdmitted {
+	f.RecordArrivals(1)
+	if isAdmitted = isWithinLimit(f.requestCount+1, f.GetLimit()); isAdmitted {
 		f.requestCount++
 		m.queued = append(m.queued, modelRequest{flow: f, arrivedAt: m.now})
 	} else {
@@ -145,7 +146,7 @@ func TestLimiter_KeepsItsLimitThroughTheRandomVariationOfASmallFlow(t *testing.T
 	now, requestCount := int64(0), 0
 	runWindow := func(arrivalCount int) {
 		for range arrivalCount {
-			if l.AdmitRequest(requestCount+1, 100) {
+			if l.RecordArrivals(1); isWithinLimit(requestCount+1, l.GetLimit()) {
 				requestCount++
 			}
 		}
@@ -281,9 +282,9 @@ func TestLimiter_LeavesOtherFlowsTheirShareBesideAFlood(t *testing.T) {
 func TestIsWithinLimit_GivesTheLastSlotAtRandom(t *testing.T) {
 	admittedCount := 0
 	for range 1000 {
-		require.True(t, IsWithinLimit(9, 10))
-		require.False(t, IsWithinLimit(11, 10))
-		if IsWithinLimit(10, 10) {
+		require.True(t, isWithinLimit(9, 10))
+		require.False(t, isWithinLimit(11, 10))
+		if isWithinLimit(10, 10) {
 			admittedCount++
 		}
 	}

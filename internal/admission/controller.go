@@ -12,8 +12,10 @@ const (
 	updateInterval = (windowMs + 1) / 2 * time.Millisecond
 	// The limit for a client beyond its fair share, and for one within it, in percent of the Limiter's.
 	heavyLimitPercent, lightLimitPercent = 150, 200
-	// A shard counts with at most 1/hotShardDivisor of the limit. Its leader's own Limiter refuses its excess.
-	hotShardDivisor = 4
+	// A shard counts with at most 1/hotShardDivisor of the limit, and may itself have hotLimitPercent of the Limiter's.
+	hotShardDivisor, hotLimitPercent = 4, 125
+	// maxExpectedLatency bounds the wait of the requests that are admitted at the start of an overload.
+	maxExpectedLatency = 500 * time.Millisecond
 	// QueueDelay is the time in sockets that counts as a queue.
 	QueueDelay = queueDelayMs * time.Millisecond
 	// A request that has waited for longer gets a lower limit, down to 1/lateLimitDivisor.
@@ -60,6 +62,8 @@ type interval struct {
 	readCount, refusedCount, shedCount int
 	// lateCount counts the requests whose expected latency exceeds a quarter of their timeout, or overloadTime.
 	lateCount int
+	// requestCountSum is the sum of the requests in progress that each arrival has found.
+	requestCountSum int
 	// finishedCount includes servedCount and redirectedCount.
 	finishedCount, servedCount, redirectedCount int
 	duration, transitDelay, latency             time.Duration
@@ -70,8 +74,8 @@ type interval struct {
 // No client or shard among thousands has enough requests to observe an overload, so the Controller applies a Limiter to
 // their sum. That sum includes the requests that clients have shed, and those still in sockets.
 // It refuses a request in two cases:
-//   - Under lasting overload, the requests in progress have reached the limit.
-//   - While a backlog grows, the request's expected latency exceeds half of its timeout.
+//   - Under lasting overload, the requests in progress, or those of its shard, have reached their limit.
+//   - While a backlog grows, its expected latency exceeds half of its timeout, or in a surge maxExpectedLatency.
 //
 // Invariants:
 //   - A refusal precedes the request's first attempt, so it is definite.
@@ -143,15 +147,38 @@ func (c *Controller) AdmitRequest(request Request, now time.Duration) (isAdmitte
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	isLight := c.recordArrival(request, now)
-	if !IsWithinLimit(c.sharedCount+1, c.getLimit(request, isLight)) || c.wouldMissDeadline(request) {
-		c.current.refusedCount++
-		return false
-	}
 	if missingCount := int(request.Shard) + 1 - len(c.shards); missingCount > 0 {
 		c.shards = append(c.shards, make([]shardLoad, missingCount)...)
 	}
-	c.addRequests(&c.shards[request.Shard], 1)
+	load, limit := &c.shards[request.Shard], c.getLimit(request, isLight)
+	ownCount := int(load.requestCount)
+	if load.idleUpdateCount == stallUpdateCount {
+		ownCount = 0
+	}
+	requestCount := max(c.sharedCount, ownCount)
+	c.current.requestCountSum += requestCount
+	if !isWithinLimit(c.sharedCount+1, limit) || !isWithinLimit(ownCount+1, limit*hotLimitPercent/heavyLimitPercent) || c.wouldMissDeadline(request, requestCount) {
+		c.current.refusedCount++
+		return false
+	}
+	c.addRequests(load, 1)
 	return true
+}
+
+func (c *Controller) adoptBaseLatency(source *Controller) {
+	source.mutex.Lock()
+	baseLatencyMs := source.limiter.baseLatencyMs
+	source.mutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.limiter.baseLatencyMs = baseLatencyMs
+}
+
+// IsShedding reports whether clients are asked to shed, and still send requests.
+func (c *Controller) IsShedding() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.share.maxDemand != 0 && c.requestCount > 0
 }
 
 // getLimit returns 0 without overload. The lower limit for late requests leaves the CPU to the reading of sockets.
@@ -167,21 +194,23 @@ func (c *Controller) getLimit(request Request, isLight bool) int {
 	return max(limit*heavyLimitPercent/100*queueDelayMs/int(delay.Milliseconds()), 2)
 }
 
-// wouldMissDeadline expects the time for the backlog at the present rate. A slowdown can end at any
+// wouldMissDeadline expects the time for requestCount at the present rate. A slowdown can end at any
 // moment, so without a surge of arrivals it expects at most the latency of the latest results.
-func (c *Controller) wouldMissDeadline(request Request) bool {
+func (c *Controller) wouldMissDeadline(request Request, requestCount int) bool {
 	rate := c.limiter.getBacklogRate()
 	if c.sockets.isOverloaded {
 		rate = cmp.Or(rate, c.share.finishedRate)
 	}
-	if rate == 0 || request.Timeout == 0 || c.sharedCount < minBacklogCount {
+	if rate == 0 || requestCount < minBacklogCount {
 		return false
 	}
-	latency := time.Duration(float64(c.sharedCount) / rate * float64(time.Second))
-	if !c.sockets.isOverloaded && !c.limiter.growth.isSurgeOver(c.limiter.usual) {
+	latency, allowed := time.Duration(float64(requestCount)/rate*float64(time.Second)), cmp.Or(request.Timeout/2, math.MaxInt64)
+	if c.sockets.isOverloaded || c.limiter.growth.isSurgeOver(c.limiter.usual) {
+		allowed = min(allowed, maxExpectedLatency)
+	} else {
 		latency = min(latency, c.meanLatency)
 	}
-	return request.TransitDelay+latency > request.Timeout/2
+	return request.TransitDelay+latency > allowed
 }
 
 // FinishRequest ends a request for shard that was admitted at admittedAt.
@@ -251,11 +280,15 @@ func (c *Controller) updateLimits(now time.Duration) {
 		c.sharedCount += c.getSharedCount(&c.shards[index])
 	}
 	// Without overload, a delay is that of a burst or a pause.
-	var transitDelay time.Duration
+	var queueDelay time.Duration
 	if c.limiter.GetLimit() != 0 || c.sockets.isOverloaded || c.share.maxDemand != 0 {
-		transitDelay = ended.getMeanTransitDelay()
+		queueDelay = ended.getMeanTransitDelay()
 	}
-	c.share.updateShare(ended, transitDelay, c.limiter.getBacklogRate(), c.sockets.isOverloaded)
+	// The requests in progress count against the limit, and not by their latency, which a slow disk raises at any rate.
+	if limit := c.limiter.GetLimit(); limit != 0 && ended.readCount > 0 {
+		queueDelay += QueueDelay * time.Duration(ended.requestCountSum/ended.readCount) / time.Duration(limit)
+	}
+	c.share.updateShare(ended, queueDelay, c.limiter.getBacklogRate(), c.sockets.isOverloaded)
 }
 
 // markStalledShards returns the number of requests in progress in the other shards.

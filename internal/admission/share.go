@@ -21,8 +21,8 @@ const (
 	demandTime = 250 * time.Millisecond
 	// Clients are asked for surplusFactor times what the node finishes. The surplus keeps the
 	// node busy through their random variation, and lets the share grow when it has room.
-	surplusFactor = 1.1
-	// drainTime is the time in which the share is meant to empty the sockets. A shorter one would oscillate.
+	surplusFactor = 1.12
+	// drainTime is the time in which the share is meant to empty the queue. A shorter one would oscillate.
 	drainTime = 220 * time.Millisecond
 	// maxShareStep bounds the factor by which one update raises the share, and is that by which it falls while the sockets are overloaded.
 	// minDemand keeps it above 0.
@@ -85,9 +85,9 @@ func (s *fairShare) recordDemand(client *Client, count int, now time.Duration) (
 
 // updateShare moves maxDemand to the value at which the clients send what the node finishes, plus the surplus. It uses
 // the allowed demand, not the requests that have arrived, so neither late nor ignored ratios make it oscillate.
-// Half of backlogRate holds while refusals or a stall leave the node no time to finish requests. transitDelay
-// lowers the value by up to half, so that the sockets drain.
-func (s *fairShare) updateShare(ended interval, transitDelay time.Duration, backlogRate float64, hasSocketOverload bool) {
+// Half of backlogRate holds while refusals or a stall leave the node no time to finish requests. queueDelay
+// lowers the value by up to half, so that the queue drains.
+func (s *fairShare) updateShare(ended interval, queueDelay time.Duration, backlogRate float64, hasSocketOverload bool) {
 	duration := ended.duration
 	allowedRate, highestDemand := s.allowedCount/duration.Seconds(), s.highestDemand
 	s.allowedCount, s.highestDemand = 0, 0
@@ -98,7 +98,7 @@ func (s *fairShare) updateShare(ended interval, transitDelay time.Duration, back
 	}
 	// Refusals beside prompt results show only that the limit has followed a low rate.
 	hasQueue := ended.latency >= time.Duration(ended.servedCount)*QueueDelay/4
-	isCongested := ended.refusedCount > 0 && hasQueue || transitDelay > QueueDelay/4
+	isCongested := ended.refusedCount > 0 && hasQueue || queueDelay > QueueDelay/4
 	if s.maxDemand == 0 || s.maxDemand > highestDemand {
 		if !isCongested {
 			s.maxDemand = 0
@@ -108,7 +108,7 @@ func (s *fairShare) updateShare(ended interval, transitDelay time.Duration, back
 		s.maxDemand, s.finishedRate, s.allowedRate = highestDemand, max(s.finishedRate, backlogRate), max(s.allowedRate, allowedRate)
 	}
 	rate := max(s.finishedRate, backlogRate/2)
-	factor := max(surplusFactor-float64(transitDelay)/float64(drainTime), 0.5)
+	factor := max(surplusFactor-float64(queueDelay)/float64(drainTime), 0.5)
 	step := (factor*rate + math.Sqrt(rate/duration.Seconds())) / s.allowedRate
 	if hasSocketOverload {
 		// Most of the demand is unread, and so missing from allowedRate.

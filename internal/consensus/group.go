@@ -229,7 +229,7 @@ func (g *Group) SetPreferredNode(nodeID uint32, isConcentrated bool) {
 		preferred.fitTicks = stableTicks
 		if g.isConcentrated && !isConcentrated {
 			// This node is saturated, so the transfers are not spaced either.
-			preferred.fitTicks += stableTicks
+			preferred.fitTicks += loadedSpacingTicks
 		}
 	}
 	g.preferredNodeID, g.isConcentrated = nodeID, isConcentrated

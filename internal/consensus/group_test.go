@@ -96,6 +96,7 @@ func (l testLink) IsSuspect() bool          { return false }
 
 func (h *testHost) GetRandom() uint64                 { return h.group.random.Uint64() }
 func (h *testHost) IsLightlyLoaded() bool             { return false }
+func (h *testHost) GetFormatVersion() uint32          { return DeclinesFormatVersion - 1 }
 func (h *testHost) IsUnfit() bool                     { return false }
 func (h *testHost) IsThrottled(*Group) bool           { return h.isThrottled }
 func (h *testHost) GetLogRoom() int64                 { return cmp.Or(h.logRoom, math.MaxInt64) }

@@ -12,6 +12,16 @@ import (
 // it back. A bulk load throttles every node in turn for shorter times, and moving leaders then only adds load.
 const throttledTicks = 3 * stableTicks
 
+const (
+	// loadedSpacingTicks is the time over which a node under load yields its shards. The
+	// new leader's caches fill meanwhile, and its FlagDeclinesLeadership pauses the rest.
+	loadedSpacingTicks = 5 * stableTicks
+	// cutLinkTicks exceeds the time in which all voters notice that a node has stopped or started.
+	cutLinkTicks = 2 * stableTicks
+	// DeclinesFormatVersion is the first one in which every node sets FlagDeclinesLeadership.
+	DeclinesFormatVersion = 5
+)
+
 // transfer is a leadership transfer. New requests wait from its start, and the
 // target is told only when nothing is in flight, so no outcome becomes unknown.
 type transfer struct {
@@ -19,7 +29,7 @@ type transfer struct {
 	nodeID  uint32
 	started bool
 
-	ticks, cooldownTicks, throttledTicks int
+	ticks, cooldownTicks, throttledTicks, cutLinkTicks int
 }
 
 // TransferLeadership starts to hand the leadership to the voter on a node.
@@ -79,7 +89,38 @@ func (g *Group) tickTransfer() (busy bool) {
 		return true
 	}
 	// The preferred leader may not reach a learner that this one is rebuilding.
-	return g.hasLiveLearner() || g.tickPreferredMembers() || t.throttledTicks > 0
+	return g.hasLiveLearner() || g.tickCutLink() || g.tickPreferredMembers() || t.throttledTicks > 0
+}
+
+// ReachesAllVoters reports whether this replica has a connection to each voter, and each is fit. One that reaches
+// no majority is unfit. It must be replaced, so no leadership moves for its sake.
+func (g *Group) ReachesAllVoters() bool {
+	return !slices.ContainsFunc(g.members, func(other member) bool {
+		return other.link != nil && !other.isLearner && (!other.isLive() || other.link.GetFlags()&transport.FlagUnfit != 0)
+	})
+}
+
+func (g *Group) hasDisconnectedVoter() bool {
+	return slices.ContainsFunc(g.members, func(other member) bool { return !other.isLearner && !other.isLive() })
+}
+
+func (m *member) declinesLeadership() bool {
+	return m.link.GetFlags()&transport.FlagDeclinesLeadership != 0
+}
+
+// tickCutLink starts a transfer to a voter that reaches all others, if this leader does not, and reports whether there
+// is one. A follower gets entries only from its leader. If that follower is down instead, every voter declines.
+func (g *Group) tickCutLink() (hasSuccessor bool) {
+	t, successorID := &g.leader.transfer, uint32(0)
+	if g.hasDisconnectedVoter() && g.host.GetFormatVersion() >= DeclinesFormatVersion {
+		successorID = g.chooseSuccessorAmong(func(other *member) bool { return !other.declinesLeadership() })
+	}
+	if t.cutLinkTicks++; successorID == 0 {
+		t.cutLinkTicks = 0
+	} else if t.cutLinkTicks >= cutLinkTicks {
+		t.nodeID = successorID
+	}
+	return successorID != 0
 }
 
 func (g *Group) hasLiveLearner() bool {
@@ -91,7 +132,10 @@ func (g *Group) hasLiveLearner() bool {
 // are all members with a better priority, because the successor loses the election of a shard that it lags in.
 func (g *Group) tickPreferredMembers() (isAnyLive bool) {
 	ownPriority := g.getPriority(g.id, g.nodeID)
-	bestPriority := ownPriority
+	bestPriority, spacingTicks := ownPriority, loadedSpacingTicks
+	if g.host.IsLightlyLoaded() {
+		spacingTicks = stableTicks
+	}
 	for index := range g.members {
 		other := &g.members[index]
 		priority := g.getPriority(other.id, other.nodeID)
@@ -107,11 +151,14 @@ func (g *Group) tickPreferredMembers() (isAnyLive bool) {
 			}
 			continue
 		}
+		if other.declinesLeadership() && g.ReachesAllVoters() {
+			continue
+		}
 		if other.fitTicks++; !g.canLead(other, g.hardState.Commit) || other.link.GetFlags()&transport.FlagReady == 0 {
 			other.fitTicks = min(other.fitTicks, 0)
 		}
-		// The shard ID spreads a node's transfers over a second.
-		if other.fitTicks >= stableTicks+int(g.shard)%stableTicks && priority < bestPriority {
+		// The shard ID spreads a node's transfers.
+		if other.fitTicks >= stableTicks+int(g.shard)%spacingTicks && priority < bestPriority {
 			g.leader.transfer.nodeID, bestPriority = other.nodeID, priority
 		}
 	}
@@ -120,10 +167,14 @@ func (g *Group) tickPreferredMembers() (isAnyLive bool) {
 
 // chooseSuccessor returns the node of the fit voter with the best priority, or 0.
 func (g *Group) chooseSuccessor() uint32 {
+	return g.chooseSuccessorAmong(func(*member) bool { return true })
+}
+
+func (g *Group) chooseSuccessorAmong(isEligible func(*member) bool) uint32 {
 	var best *member
 	for index := range g.members {
 		candidate := &g.members[index]
-		if g.canLead(candidate, g.hardState.Commit) &&
+		if g.canLead(candidate, g.hardState.Commit) && isEligible(candidate) &&
 			(best == nil || g.getPriority(candidate.id, candidate.nodeID) < g.getPriority(best.id, best.nodeID)) {
 			best = candidate
 		}
@@ -138,3 +189,6 @@ func (g *Group) chooseSuccessor() uint32 {
 func (g *Group) CanHandOver() bool {
 	return g.leader != nil && (g.leader.transfer.nodeID != 0 || g.chooseSuccessor() != 0)
 }
+
+// IsVoter reports whether the replica is a voter of its own membership.
+func (g *Group) IsVoter() bool { return g.isVoter() }

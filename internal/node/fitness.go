@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/node/health"
 	"github.com/dorellpay/onelog/internal/rpc"
@@ -44,6 +45,10 @@ func (s *store) checkHealth() (flags transport.Flags) {
 	if s.health.IsUnfit() || slices.ContainsFunc(s.workers, func(w *worker) bool { return w.lacksMajority.Load() }) {
 		flags |= transport.FlagUnfit
 	}
+	missesVoter := slices.ContainsFunc(s.workers, func(w *worker) bool { return w.missesVoter.Load() })
+	if (missesVoter || s.health.IsReadingTables()) && format.GetVersion(s.node.LoadTopology()) >= consensus.DeclinesFormatVersion {
+		flags |= transport.FlagDeclinesLeadership
+	}
 	if s.isReady() {
 		flags |= transport.FlagReady
 	}
@@ -66,6 +71,8 @@ func (s *store) isReady() bool {
 func (w *worker) updateHealth() {
 	w.health.HasShards.Store(len(w.expectedShards) > 0)
 	w.health.KnowsLeader.Store(slices.ContainsFunc(w.replicas, func(hosted *hostedReplica) bool { return hosted.IsActive() && hosted.HasLeader() }))
+	w.updateMajority()
+	w.missesVoter.Store(slices.ContainsFunc(w.replicas, func(hosted *hostedReplica) bool { return !hosted.ReachesAllVoters() }))
 	if w.store.health.CannotCallPeers() {
 		ledCount := uint32(0)
 		for _, hosted := range w.replicas {
@@ -85,6 +92,17 @@ func (w *worker) updateHealth() {
 			w.markDirty(hosted)
 		}
 	}
+}
+
+// updateMajority finds a follower without a majority, or a worker none of whose replicas has had one for a while, as after a start.
+func (w *worker) updateMajority() {
+	isFollowing := slices.ContainsFunc(w.replicas, func(hosted *hostedReplica) bool {
+		return hosted.HasLeader() && !hosted.HasLiveMajority() && hosted.IsServing()
+	})
+	if !slices.ContainsFunc(w.replicas, (*hostedReplica).IsVoter) || slices.ContainsFunc(w.replicas, (*hostedReplica).HasLiveMajority) {
+		w.majorityAt = w.now
+	}
+	w.lacksMajority.Store(isFollowing || w.now-w.majorityAt > transport.ResponseTimeout.Milliseconds())
 }
 
 // handOverLeadership returns when no other replica can take a leadership and

@@ -161,9 +161,6 @@ func (w *worker) handleTick() (busy bool) {
 	}
 	w.allowWallClocks()
 	w.updateHealth()
-	w.lacksMajority.Store(slices.ContainsFunc(w.replicas, func(hosted *hostedReplica) bool {
-		return hosted.HasLeader() && !hosted.HasLiveMajority() && hosted.IsServing()
-	}))
 	w.ready.Store(!slices.ContainsFunc(w.expectedShards, func(shard uint32) bool {
 		return w.shards[shard] == nil || !w.shards[shard].IsServing()
 	}))

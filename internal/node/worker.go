@@ -68,8 +68,10 @@ type worker struct {
 	ready         atomic.Bool
 	memtableBytes atomic.Int64
 	health        health.Worker
-	// lacksMajority is set if a voter follows a leader, but is not connected to a majority that could elect it.
+	// lacksMajority is set if a voter is not connected to a majority that could elect it: see updateMajority.
 	lacksMajority atomic.Bool
+	// missesVoter is set if a replica has no connection to one of its voters.
+	missesVoter atomic.Bool
 	// isLagging is set if the replica of an expected shard lags.
 	isLagging atomic.Bool
 	// stopped is closed when the worker's goroutine has ended.
@@ -116,6 +118,8 @@ type worker struct {
 	// now is the monotonic time at the start of the cycle, in milliseconds.
 	now       int64
 	nextAudit int64
+	// majorityAt is the last tick at which a replica was connected to a majority, or none was a voter.
+	majorityAt int64
 	// clockReadings is constant within a cycle, so that cluster time cannot become unknown between a replica's check and its use.
 	clockReadings *clock.Readings
 	// sealTimeout is the time from the start of the cycle until a stream's batch is due.

@@ -80,8 +80,10 @@ type link struct {
 
 	inFlight flightTable
 
-	readShedder, writeShedder shedder
-	shedExpiresAt             atomic.Int64
+	// hotShedder replaces writeShedder for hotSlot.
+	readShedder, writeShedder, hotShedder shedder
+	hotSlot                               atomic.Uint32
+	shedExpiresAt                         atomic.Int64
 }
 
 func newLink(router *Router, nodeID uint32, address string) *link {

@@ -270,7 +270,7 @@ func (s *shard) retryCall(a attempt, source *link, response *onelogv1.Response, 
 	case response.Error.Code == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED:
 		r.overloadCount.Add(1)
 		// A write whose outcome is unknown still needs its result.
-		isLasting := source.getShedder(c.isRead).permille.Load() != 0
+		isLasting := source.getShedder(c.isRead, c.slot).permille.Load() != 0
 		if !c.isUnknown && (c.overloadCount >= maxOverloadRetryCount || isLasting || !r.retryBudget.takeRetry()) {
 			return false
 		}

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/dorellpay/onelog/internal/admission"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
@@ -26,28 +28,33 @@ func newShedError() *onelogv1.Error {
 	return request.NewRefusalError(request.ReasonClientBacklog, "requests arrive faster than the node finishes them, so it has asked this client to send fewer")
 }
 
-func (l *link) getShedder(isRead bool) *shedder {
+func (l *link) getShedder(isRead bool, slot uint16) *shedder {
 	if isRead {
 		return &l.readShedder
+	}
+	if l.hotShedder.permille.Load() != 0 && l.hotSlot.Load() == uint32(slot) {
+		return &l.hotShedder
 	}
 	return &l.writeShedder
 }
 
 func (l *link) adoptShedding(batch *onelogv1.ResponseBatch) {
-	if batch.ShedReadPermille|batch.ShedWritePermille|l.readShedder.permille.Load()|l.writeShedder.permille.Load() == 0 {
+	if batch.ShedReadPermille|batch.ShedWritePermille|batch.ShedHotPermille == 0 && !l.isShedding() && l.hotShedder.permille.Load() == 0 {
 		return
 	}
 	l.shedExpiresAt.Store(int64(l.router.getNow() + admission.ShedLifetime))
+	l.hotSlot.Store(batch.HotSlot)
+	l.hotShedder.permille.Store(min(batch.ShedHotPermille, admission.MaxShedPermille))
 	l.readShedder.permille.Store(min(batch.ShedReadPermille, admission.MaxShedPermille))
 	l.writeShedder.permille.Store(min(batch.ShedWritePermille, admission.MaxShedPermille))
 }
 
 // shedCall reports whether a new call must be refused, and counts it. It is false for a nil link.
-func (l *link) shedCall(isRead bool) (isShed bool) {
+func (l *link) shedCall(isRead bool, slot uint16) (isShed bool) {
 	if l == nil {
 		return false
 	}
-	s := l.getShedder(isRead)
+	s := l.getShedder(isRead, slot)
 	permille := s.permille.Load()
 	if permille == 0 {
 		return false
@@ -64,16 +71,20 @@ func (l *link) shedCall(isRead bool) (isShed bool) {
 	return true
 }
 
+// isShedding omits a hot slot, because a pause between batches would delay the other keys.
 func (l *link) isShedding() bool {
 	return l.writeShedder.permille.Load() != 0 || l.readShedder.permille.Load() != 0
 }
 
 func (l *link) appendShedCounts(buffer []byte) []byte {
-	if l.writeShedder.unreportedCount.Load() != 0 {
-		buffer = appendVarintField(buffer, rpc.BatchShedWriteCountField, uint64(l.writeShedder.unreportedCount.Swap(0)))
-	}
-	if l.readShedder.unreportedCount.Load() != 0 {
-		buffer = appendVarintField(buffer, rpc.BatchShedReadCountField, uint64(l.readShedder.unreportedCount.Swap(0)))
+	buffer = l.writeShedder.appendCount(buffer, rpc.BatchShedWriteCountField)
+	buffer = l.readShedder.appendCount(buffer, rpc.BatchShedReadCountField)
+	return l.hotShedder.appendCount(buffer, rpc.BatchShedHotCountField)
+}
+
+func (s *shedder) appendCount(buffer []byte, field protowire.Number) []byte {
+	if s.unreportedCount.Load() != 0 {
+		buffer = appendVarintField(buffer, field, uint64(s.unreportedCount.Swap(0)))
 	}
 	return buffer
 }
@@ -86,11 +97,11 @@ func (s *shard) getLastLink(isRead bool) *atomic.Pointer[link] {
 }
 
 // admitCall returns the refusal of a new call, or nil. It takes no lock: a flood of refusals would keep responses from it.
-func (s *shard) admitCall(isRead bool) (failure *onelogv1.Error) {
+func (s *shard) admitCall(isRead bool, slot uint16) (failure *onelogv1.Error) {
 	switch {
 	case s.isFull():
 		failure = request.NewRefusalError(request.ReasonClientMemory, s.router.fullMessage)
-	case s.getLastLink(isRead).Load().shedCall(isRead):
+	case s.getLastLink(isRead).Load().shedCall(isRead, slot):
 		failure = newShedError()
 	default:
 		return nil

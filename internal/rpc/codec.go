@@ -18,6 +18,7 @@ const (
 	BatchSentAtField            protowire.Number = 3
 	BatchShedWriteCountField    protowire.Number = 8
 	BatchShedReadCountField     protowire.Number = 9
+	BatchShedHotCountField      protowire.Number = 10
 	BatchSubscribeField         protowire.Number = 4
 	RequestIDField              protowire.Number = 1
 	requestOperationsField      protowire.Number = 2

@@ -65,10 +65,7 @@ func (b *requestBatch) startExchanges(exchanges []exchange, calls []node.Call, n
 			e.finishExchange(request.NewRefusal(e.message.Id, failure))
 		case b.unary != nil && needsLeader(e.message) && b.view.isLedElsewhere(e.shard):
 			e.startForwarding()
-		case !e.enterController():
-			b.server.config.Node.CountRefusal(request.ReasonNodeBacklog)
-			e.finishExchange(newBacklogRefusal(e.message.Id))
-		default:
+		case e.enterController():
 			calls = append(calls, e.prepareLocalCall(now))
 		}
 	}
@@ -114,7 +111,7 @@ func (e *exchange) admitRequest(now time.Duration) *onelogv1.Error {
 		return failure
 	}
 	e.batch.principal.RestrictResolve(e.message)
-	e.shard = keyspace.GetShard(slot, e.batch.view.getShardCount())
+	e.slot, e.shard = slot, keyspace.GetShard(slot, e.batch.view.getShardCount())
 	e.batch.bindSession(e.message.Session)
 	return e.dateRequest(now)
 }

@@ -40,12 +40,16 @@ type exchange struct {
 	// startTime is the server's uptime at the arrival, or 0 unless the request is timed.
 	startTime time.Duration
 	shard     uint32
+	slot      uint16
 	// clientLimit is the client's max_result_size.
 	clientLimit uint32
 	// isUnknown is set once an earlier attempt of a write may have taken effect.
 	isProbe, isForwarded, isUnknown bool
 	// isLocal is set while the local node has the attempt. Unlike the other steps, that can outlast the deadline.
 	isLocal bool
+	// isHot marks a write of the node's hot slot. bulkSize is 0 unless the bulkGate counts the local attempt.
+	isHot    bool
+	bulkSize int32
 	// controller is nil unless it counts the local attempt.
 	controller *admission.Controller
 	retryDeadline

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/admission"
 	"github.com/dorellpay/onelog/internal/budget"
 	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/network"
@@ -110,6 +111,8 @@ type listener struct {
 	isClosed atomic.Bool
 	// isFull is set while an accepted connection waits for admission.
 	isFull atomic.Bool
+	// handlers is nil on a simulated network.
+	handlers *admission.HandlerQueue
 	// Server.connectionMutex guards connectionCount.
 	connectionCount int
 }
@@ -118,11 +121,20 @@ type listener struct {
 // servers. At Config.MaxConnectionCount a new connection replaces the one that has
 // been idle for longest. If none is idle, new ones wait in the kernel's backlog.
 func (s *Server) WrapListener(plain net.Listener) net.Listener {
-	return &listener{Listener: plain, server: s}
+	l := &listener{Listener: plain, server: s}
+	if _, isReal := plain.Addr().(*net.TCPAddr); isReal {
+		var err error
+		if l.handlers, err = admission.NewHandlerQueue(); err != nil {
+			s.config.Logger.Warn("the wait of HTTP and unary requests is not bounded", "error", err)
+		}
+	}
+	return l
 }
 
 func (l *listener) Close() error {
-	l.isClosed.Store(true)
+	if !l.isClosed.Swap(true) && l.handlers != nil {
+		l.handlers.Close()
+	}
 	return l.Listener.Close()
 }
 

@@ -8,11 +8,19 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// clientFlows has one client's state in Server.readController and Server.writeController.
-type clientFlows struct{ reads, writes admission.Client }
+// controllers decide which requests of clients start on this node. Reads and writes have one each,
+// because a node that takes no writes still serves reads.
+type controllers struct {
+	reads, writes admission.Controller
+	hot           admission.HotSlot
+	bulk          bulkGate
+}
 
-func newBacklogRefusal(id uint64) *onelogv1.Response {
-	return request.NewRefusal(id, request.NewRefusalError(request.ReasonNodeBacklog, "requests arrive faster than the node finishes them"))
+// clientFlows has one client's state in each of the controllers.
+type clientFlows struct{ reads, writes, hot admission.Client }
+
+func newBacklogError() *onelogv1.Error {
+	return request.NewRefusalError(request.ReasonNodeBacklog, "requests arrive faster than the node finishes them")
 }
 
 // getSocketDelay returns the part of transitDelay that is a queue of this node. While the node reads promptly,
@@ -40,19 +48,38 @@ func (e *exchange) selectController() (*admission.Controller, admission.Request)
 	}
 	if request.IsRead(e.message) {
 		arrived.Client = &b.flows.reads
-		return &b.server.readController, arrived
+		return &b.server.controllers.reads, arrived
 	}
-	return &b.server.writeController, arrived
+	if e.isHot {
+		arrived.Client = &b.flows.hot
+		return &b.server.controllers.hot.Controller, arrived
+	}
+	return &b.server.controllers.writes, arrived
 }
 
-// enterController reports whether the first local attempt may start.
-func (e *exchange) enterController() (isAdmitted bool) {
-	controller, arrived := e.selectController()
-	if controller != nil && !controller.AdmitRequest(arrived, e.batch.readAt) {
-		return false
+// enterController reports whether the first local attempt may start now. Otherwise it has refused the request, or the bulkGate has it.
+func (e *exchange) enterController() (mayStart bool) {
+	s, now := e.batch.server, e.batch.readAt
+	if e.batch.connection.class != request.ClassClient {
+		return true
 	}
-	e.controller = controller
-	return true
+	if e.message.IsBulk {
+		return s.controllers.bulk.beginRequest(e, now)
+	}
+	s.controllers.bulk.recordForeground(now)
+	e.isHot = !request.IsRead(e.message) && s.controllers.hot.RecordWrite(e.slot, &s.controllers.writes)
+	controller, arrived := e.selectController()
+	if controller == nil || controller.AdmitRequest(arrived, now) {
+		e.controller = controller
+		return true
+	}
+	failure := newBacklogError()
+	if e.isHot {
+		failure = request.NewRefusalError(request.ReasonShardBacklog, "requests arrive faster than the shard finishes them")
+	}
+	s.config.Node.CountRefusal(failure.Reason)
+	e.finishExchange(request.NewRefusal(e.message.Id, failure))
+	return false
 }
 
 // recordOverdue counts a request whose timeout has passed before it was read.
@@ -64,6 +91,9 @@ func (e *exchange) recordOverdue() {
 
 // leaveController takes each reply, and ends the count of the first local attempt.
 func (e *exchange) leaveController(response *onelogv1.Response) {
+	if e.bulkSize != 0 {
+		e.batch.server.controllers.bulk.endRequest(e)
+	}
 	if e.controller == nil {
 		return
 	}
@@ -78,11 +108,18 @@ func (e *exchange) leaveController(response *onelogv1.Response) {
 }
 
 func (c *caller) recordShed(batch *onelogv1.RequestBatch, now time.Duration) {
-	c.server.readController.RecordShed(&c.flows.reads, batch.ShedReadCount, now)
-	c.server.writeController.RecordShed(&c.flows.writes, batch.ShedWriteCount, now)
+	c.server.controllers.reads.RecordShed(&c.flows.reads, batch.ShedReadCount, now)
+	c.server.controllers.hot.Controller.RecordShed(&c.flows.hot, batch.ShedHotCount, now)
+	c.server.controllers.writes.RecordShed(&c.flows.writes, batch.ShedWriteCount, now)
 }
 
 func (s *Server) advertiseShedding(batch *onelogv1.ResponseBatch, flows *clientFlows) {
 	now := s.getUptime()
 	batch.ShedReadPermille, batch.ShedWritePermille = flows.reads.GetShedPermille(now), flows.writes.GetShedPermille(now)
+	batch.HotSlot, batch.ShedHotPermille = 0, 0
+	if slot, isHot := s.controllers.hot.GetSlot(); isHot {
+		if batch.ShedHotPermille = flows.hot.GetShedPermille(now); batch.ShedHotPermille != 0 {
+			batch.HotSlot = uint32(slot)
+		}
+	}
 }

@@ -214,3 +214,57 @@ func TestOverload_IsNotInferredFromASlowerNetwork(t *testing.T) {
 		}
 	})
 }
+
+// offerBulkLoad submits count bulk writes at once.
+func offerBulkLoad(t *testing.T, c *servertest.Cluster, count int, timeout time.Duration) *loadResult {
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	t.Cleanup(cancel)
+	result, importer, startTime := new(loadResult), c.NewClient(client.Config{}), time.Now()
+	result.pending.Add(count)
+	for index := range count {
+		message := &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Put, Key: fmt.Append(nil, index)}}, IsBulk: true}
+		importer.Submit(ctx, message, func(response *onelogv1.Response) { result.addOutcome(response.Outcome, time.Since(startTime)) })
+	}
+	return result
+}
+
+func TestBulkWrites_YieldToOtherRequests(t *testing.T) {
+	const bulkCount = 4000
+	runOverloadTest(t, func(t *testing.T, c *servertest.Cluster) {
+		send := newClientSender(c, 1)
+		offerLoad(t, send, 1, 100*time.Millisecond)
+		bulk := offerBulkLoad(t, c, bulkCount, time.Minute)
+		payments := offerLoad(t, send, 1, 5*time.Second)
+		payments.pending.Wait()
+		bulk.pending.Wait()
+		require.Len(t, bulk.latencies, bulkCount)
+		require.Zero(t, payments.refusedCount+payments.unknownCount)
+		// The mock node serves in order, so a payment waits for one window instead of for 2 s of bulk writes.
+		require.Less(t, payments.getP99(), 150*time.Millisecond)
+	})
+}
+
+func TestBulkWrites_StartAtOnceOnAnIdleNode(t *testing.T) {
+	const bulkCount = 4000
+	runOverloadTest(t, func(t *testing.T, c *servertest.Cluster) {
+		offerLoad(t, newClientSender(c, 1), 1, 100*time.Millisecond).pending.Wait()
+		time.Sleep(time.Second)
+		c.TakeWrites()
+		bulk := offerBulkLoad(t, c, bulkCount, time.Minute)
+		time.Sleep(50 * time.Millisecond)
+		require.Len(t, c.TakeWrites(), bulkCount)
+		bulk.pending.Wait()
+	})
+}
+
+func TestBulkWrites_ThatWaitTooLongAreRefusedBeforeTheirTimeout(t *testing.T) {
+	runOverloadTest(t, func(t *testing.T, c *servertest.Cluster) {
+		send := newClientSender(c, 1)
+		offerLoad(t, send, 1, 100*time.Millisecond)
+		bulk := offerBulkLoad(t, c, 10_000, 4*time.Second)
+		offerLoad(t, send, 1, 4*time.Second).pending.Wait()
+		bulk.pending.Wait()
+		require.Positive(t, bulk.refusedCount)
+		require.Zero(t, bulk.unknownCount)
+	})
+}

@@ -18,7 +18,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/dorellpay/onelog/internal/admission"
 	"github.com/dorellpay/onelog/internal/budget"
 	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/leaders"
@@ -98,10 +97,9 @@ type Server struct {
 	feedCount atomic.Int64
 	// unaryCount counts the unary and HTTP requests in progress. Their callers can open any number
 	// of connections, so admission control takes them all for one client.
-	unaryCount atomic.Int32
-	unaryFlows clientFlows
-	// The controllers are separate, because a node that takes no writes still serves reads.
-	readController, writeController admission.Controller
+	unaryCount  atomic.Int32
+	unaryFlows  clientFlows
+	controllers controllers
 
 	connectionMutex  sync.Mutex
 	connections      map[*clientSocket]*connection

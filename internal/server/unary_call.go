@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/server/security"
@@ -48,6 +49,11 @@ func (u *unaryCall) executeRequest(ctx context.Context, message *onelogv1.Reques
 	deadline, hasDeadline := ctx.Deadline()
 	if hasDeadline {
 		timeout = min(max(time.Until(deadline), 0), math.MaxInt64/2)
+	}
+	if holdTime := u.connection.listener.handlers.AdmitRequest(); holdTime != 0 {
+		s.config.Node.CountRefusal(request.ReasonNodeBacklog)
+		_ = clock.Sleep(ctx, min(holdTime, timeout/2))
+		return u.refuseRequest(newBacklogError())
 	}
 	u.ctx, e.message = ctx, message
 	batch.view, batch.sentAt, batch.deadline, batch.hasDefaultDeadline = s.loadView(), now, now+timeout, !hasDeadline

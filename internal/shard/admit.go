@@ -1,8 +1,6 @@
 package shard
 
 import (
-	"time"
-
 	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -45,20 +43,6 @@ type workerLoad struct {
 
 func (l *workerLoad) isLight(task *Task) bool { return 2*float32(task.ClientLoad) <= l.meanClientLoad }
 
-func newBacklogRefusal() *onelogv1.Response {
-	return kv.NewTransientRefusal(request.ReasonShardBacklog, "requests arrive faster than the shard finishes them")
-}
-
-// getTimeoutMs returns 0 without a timeout. Only the context has that of a unary or HTTP request.
-func (t *Task) getTimeoutMs() uint32 {
-	if t.TimeoutMs == 0 && t.Context != nil {
-		if deadline, hasDeadline := t.Context.Deadline(); hasDeadline {
-			return request.ConvertTimeout(time.Until(deadline))
-		}
-	}
-	return t.TimeoutMs
-}
-
 // admitTask counts a task until releaseTask, and returns its refusal or nil. Light clients have higher
 // limits. Heavy ones are therefore refused first, until their load is near that of the others.
 func (s *Shard) admitTask(task *Task) *onelogv1.Response {
@@ -69,18 +53,10 @@ func (s *Shard) admitTask(task *Task) *onelogv1.Response {
 		return nil
 	}
 	rules, roomCount := task.getRules(), SharedTaskCount-load.taskCount
-	if rules.obeysOverloadLimit {
+	if rules.hasClientShare {
 		load.meanClientLoad += (float32(task.ClientLoad) - load.meanClientLoad) / loadSampleCount
-		// Go clients apply the plain limit. A refusal by the node costs it CPU, so it leaves them a margin.
-		limitPercent := 150
 		if load.isLight(task) {
-			roomCount, limitPercent = SharedTaskCount/2, 200
-		}
-		if s.leader != nil && s.leader.limiters[kind].HasBacklog() {
-			s.leader.limiters[kind].RecordTimeout(task.getTimeoutMs())
-		}
-		if s.leader != nil && !s.leader.limiters[kind].AdmitRequest(s.taskCounts[kind], limitPercent) {
-			return newBacklogRefusal()
+			roomCount = SharedTaskCount / 2
 		}
 	}
 	if s.GetTaskCount() > roomCount && rules.obeysCountLimit {
@@ -89,22 +65,7 @@ func (s *Shard) admitTask(task *Task) *onelogv1.Response {
 	return nil
 }
 
-// shedTask refuses a queued task of a heavy client, if the shard's tasks far exceed their limit.
-func (s *Shard) shedTask(task *Task) (isShed bool) {
-	kind := task.getKind()
-	if kind == kindScan || s.leader == nil || !s.leader.limiters[kind].IsFarExceeded(s.taskCounts[kind]) ||
-		s.scratch.load.isLight(task) || !task.getRules().obeysOverloadLimit {
-		return false
-	}
-	s.finishTask(task, newBacklogRefusal())
-	return true
-}
-
-func (s *Shard) releaseTask(task *Task, response *onelogv1.Response) {
-	kind := task.getKind()
-	s.taskCounts[kind]--
+func (s *Shard) releaseTask(task *Task) {
+	s.taskCounts[task.getKind()]--
 	s.scratch.load.taskCount--
-	if kind != kindScan && s.leader != nil && !request.IsTransient(response) {
-		s.leader.limiters[kind].RecordResult(s.host.GetElapsedMilli() - task.ArrivedAt)
-	}
 }

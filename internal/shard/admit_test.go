@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -82,71 +81,6 @@ func (h *countingHost) Reply(task *Task, response *onelogv1.Response) {
 		h.appliedCounts[task.ClientLoad]++
 	}
 	h.maxLatencyMs = max(h.maxLatencyMs, h.GetElapsedMilli()-task.ArrivedAt)
-}
-
-func TestSubmitTask_RefusesOnlyTheFloodingClientAndBoundsTheDelay(t *testing.T) {
-	const stepMs, capacityPerStep, floodLoad, lightLoad = 10, 100, 2000, 200
-	g, leader := newLedGroup(t)
-	host := &countingHost{testHost: g.hosts[1], appliedCounts: map[uint32]int{}}
-	leader.host = host
-	for step := range 290 {
-		// The overload is detected within 800 ms, and its backlog is then refused.
-		if step == 0 || step == 90 {
-			host.refusedCounts, host.maxLatencyMs = map[uint32]int{}, 0
-		}
-		for index := range 3*capacityPerStep + capacityPerStep/4 {
-			task := newTestTask("value")
-			task.Size, task.ArrivedAt, task.ClientLoad = 1, g.elapsedMilli, floodLoad
-			if index >= 3*capacityPerStep {
-				task.ClientLoad = lightLoad
-			}
-			leader.SubmitTask(task)
-		}
-		if g.runTasks(leader, capacityPerStep); step%5 == 0 {
-			leader.Tick()
-		}
-		g.elapsedMilli += stepMs
-	}
-	require.InDelta(t, 200*(2*capacityPerStep+capacityPerStep/4), host.refusedCounts[floodLoad], capacityPerStep)
-	require.Zero(t, host.refusedCounts[lightLoad])
-	require.Less(t, host.maxLatencyMs, int64(100))
-}
-
-// timeoutContext always has the same time left, and never ends.
-type timeoutContext struct {
-	context.Context
-	timeout time.Duration
-}
-
-func (c timeoutContext) Deadline() (time.Time, bool) { return time.Now().Add(c.timeout), true }
-
-func TestSubmitTask_RefusesInASlowdownOnlyAfterHalfOfTheTimeout(t *testing.T) {
-	const stepMs, arrivalsPerStep = 100, 10
-	for _, test := range []struct {
-		timeoutMs  uint32
-		ctx        context.Context
-		expectedMs int64
-	}{{20_000, nil, 10_000}, {0, timeoutContext{t.Context(), 5 * time.Second}, 3000}, {0, nil, 30_000}} {
-		g, leader := newLedGroup(t)
-		host := &countingHost{testHost: g.hosts[1], appliedCounts: map[uint32]int{}, refusedCounts: map[uint32]int{}}
-		leader.host = host
-		slowdownStart := g.elapsedMilli + 5000
-		for len(host.refusedCounts) == 0 {
-			for range arrivalsPerStep {
-				task := newTestTask("value")
-				task.Size, task.ArrivedAt, task.TimeoutMs, task.Context = 1, g.elapsedMilli, test.timeoutMs, test.ctx
-				leader.SubmitTask(task)
-			}
-			capacity := arrivalsPerStep
-			if g.elapsedMilli >= slowdownStart {
-				capacity /= 2
-			}
-			g.runTasks(leader, capacity)
-			leader.Tick()
-			g.elapsedMilli += stepMs
-		}
-		require.InDelta(t, test.expectedMs, g.elapsedMilli-slowdownStart, 5*stepMs)
-	}
 }
 
 func TestStartTasks_AlternatesBetweenALightClientAndALongBacklog(t *testing.T) {

@@ -8,8 +8,8 @@ import "github.com/dorellpay/onelog/internal/request"
 // Invariant: the tasks of a class without rules are still bounded. The node has a budget for each class,
 // and a task waits in the shard only for as long as its caller waits for it.
 type classRules struct {
-	// obeysOverloadLimit applies the limit of lasting overload, and the shares of heavy and light clients.
-	obeysOverloadLimit bool
+	// hasClientShare applies the shares of heavy and light clients.
+	hasClientShare bool
 	// obeysCountLimit applies the shard's share of SharedTaskCount.
 	obeysCountLimit bool
 	// obeysTimeout drops a task that could start, if its caller no longer waits.
@@ -21,7 +21,7 @@ type classRules struct {
 }
 
 var rulesByClass = [request.ClassCount]classRules{
-	request.ClassClient:      {obeysOverloadLimit: true, obeysCountLimit: true, obeysTimeout: true, obeysSpaceReserve: true, obeysWaitLimit: true},
+	request.ClassClient:      {hasClientShare: true, obeysCountLimit: true, obeysTimeout: true, obeysSpaceReserve: true, obeysWaitLimit: true},
 	request.ClassParticipant: {obeysCountLimit: true, obeysTimeout: true, obeysSpaceReserve: true, obeysWaitLimit: true},
 	request.ClassInternal:    {},
 }

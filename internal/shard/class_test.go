@@ -29,22 +29,8 @@ func (g *testGroup) runTicks(count int, isDelivered func(wire.Message) bool) {
 func TestClasses_AreRefusedOnlyByTheirOwnRules(t *testing.T) {
 	for reason, test := range map[onelogv1.RefusalReason]struct {
 		// begin makes the leader refuse the next write of a client, and end lets a waiting one start.
-		begin, end         func(g *testGroup, leader *Shard)
-		admitsParticipants bool
+		begin, end func(g *testGroup, leader *Shard)
 	}{
-		request.ReasonShardBacklog: {admitsParticipants: true, begin: func(g *testGroup, leader *Shard) {
-			for step := 0; leader.leader.limiters[kindWrite].GetLimit() == 0 || !leader.leader.limiters[kindWrite].IsFarExceeded(leader.GetTaskCount()); step++ {
-				require.Less(g.t, step, 100, "no overload")
-				for range 300 {
-					task := newTestTask("value")
-					task.Size, task.ArrivedAt, task.ClientLoad = 1, g.elapsedMilli, 1
-					leader.SubmitTask(task)
-				}
-				g.runTasks(leader, 100)
-				g.elapsedMilli += 50
-				leader.Tick()
-			}
-		}},
 		request.ReasonShardLimit: {begin: func(_ *testGroup, leader *Shard) {
 			leader.scratch.load.taskCount, leader.taskCounts[kindGet] = SharedTaskCount, SharedTaskCount
 		}},
@@ -81,7 +67,7 @@ func TestClasses_AreRefusedOnlyByTheirOwnRules(t *testing.T) {
 					g.runTicks(1, connectAll)
 				}
 				response := g.hosts[1].responsesByTask[task]
-				if class == request.ClassInternal || class == request.ClassParticipant && test.admitsParticipants {
+				if class == request.ClassInternal {
 					require.Equal(t, request.Applied, response.GetOutcome(), "%v", response)
 				} else {
 					require.Equal(t, reason, response.GetError().GetReason(), "%v", response)

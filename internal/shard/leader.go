@@ -3,7 +3,6 @@ package shard
 import (
 	"slices"
 
-	"github.com/dorellpay/onelog/internal/admission"
 	"github.com/dorellpay/onelog/internal/fifo"
 	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/request"
@@ -39,8 +38,6 @@ type leadership struct {
 	// holdCount counts the cuts for which writes wait, and unconfirmedCuts wait for their rounds, in order.
 	holdCount       int
 	unconfirmedCuts fifo.Queue[*Cut]
-	// limiters is indexed by taskKind. The node bounds scans.
-	limiters [kindScan]admission.Limiter
 }
 
 func (l *leadership) isStalled() bool { return l.stalledTicks > maxStalledTicks }
@@ -129,11 +126,7 @@ func (s *Shard) tickLeader() (busy bool) {
 			s.abandonProposed(l, 0, request.ReasonCommitStalled, "a majority has not stored the write in time")
 		}
 	}
-	for kind := range l.limiters {
-		l.limiters[kind].UpdateLimit(s.host.GetElapsedMilli(), s.taskCounts[kind])
-		busy = busy || l.limiters[kind].HasBacklog()
-	}
-	busy = busy || l.erasure.hasTasks()
+	busy = l.erasure.hasTasks()
 	s.resumeAfterErasure()
 	busy = s.tickTransactions() || busy
 	s.startSweep()

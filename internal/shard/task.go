@@ -93,10 +93,9 @@ func (s *Shard) StartTasks(quotaBytes int) (startedBytes int, hasBacklog bool) {
 		s.ApplyCommitted()
 	}
 	for s.backlog.getCount() > 0 && (startedBytes < quotaBytes || !s.IsActive()) {
-		if task := s.backlog.popTask(); !s.shedTask(task) {
-			startedBytes += task.Size
-			s.startTask(task)
-		}
+		task := s.backlog.popTask()
+		startedBytes += task.Size
+		s.startTask(task)
 	}
 	return startedBytes, s.backlog.getCount() > 0
 }
@@ -272,7 +271,7 @@ func (s *Shard) finishTask(task *Task, response *onelogv1.Response) {
 	if task.isOriginal {
 		s.finishRetries(task, response)
 	}
-	s.releaseTask(task, response)
+	s.releaseTask(task)
 	if response.Error == nil {
 		if task.IsWrite() {
 			s.writeCount++

@@ -131,7 +131,7 @@ func (c *connection) HandleInput(input []byte) (consumedSize int, err error) {
 			return consumedSize, err
 		}
 		consumedSize += size
-		c.flags.Store(uint32(header.flags))
+		c.flags.Store(uint32(header.flags ^ FlagDeclinesLeadership))
 		if err := c.peer.recordFrame(c, header); err != nil {
 			return consumedSize, err
 		}
@@ -165,7 +165,7 @@ func (c *connection) sendFrame(frame []byte) {
 	}
 	t := c.peer.transport
 	frameTime, flags := t.readFrameTime()
-	flags |= Flags(t.flags.Load())
+	flags |= Flags(t.flags.Load()) ^ FlagDeclinesLeadership
 	if c.peer.isRequired() {
 		flags |= flagRequired
 	}

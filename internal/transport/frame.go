@@ -49,15 +49,18 @@ const (
 // FlagHasLaggingFollower means that the node leads a shard with a live member that needs old entries.
 const FlagHasLaggingFollower Flags = 1 << 4
 
+// FlagDeclinesLeadership means that the node can lead, but should get no further shard while another can lead it: it lacks
+// a connection to a voter, or its caches are cold.
+// A frame has this bit inverted, and no node sets it before format version 5: release 9b471f3 always sends
+// a 1 there, and sends probes and wire.KindCompare only to a peer that does.
+const FlagDeclinesLeadership Flags = 1 << 7
+
 const (
 	// FlagLowOnSpace means that the node's free disk space is below its reserve.
 	FlagLowOnSpace Flags = 1 << 5
 	// FlagOutOfSpace means that it is so far below that further entries endanger its flushes and rewrites.
 	FlagOutOfSpace Flags = 1 << 6
 )
-
-// flagCompares is always set. Release 9b471f3 sends probes and wire.KindCompare only to a peer that sets it.
-const flagCompares Flags = 1 << 7
 
 // hello is the first message in each direction of a connection.
 type hello struct {

@@ -99,7 +99,6 @@ func New(ctx context.Context, config Config) (*Transport, error) {
 	for _, loop := range config.Loops {
 		t.WatchLoop(loop)
 	}
-	t.flags.Store(uint32(flagCompares))
 	if err := t.loadSightings(); err != nil {
 		return nil, err
 	}
@@ -217,7 +216,7 @@ func (t *Transport) runTicker() {
 func (t *Transport) handleTick(tick int64) {
 	t.updateClusterClock(tick)
 	t.checkLoops()
-	t.flags.Store(uint32(t.config.OnTick() | flagCompares))
+	t.flags.Store(uint32(t.config.OnTick()))
 	for _, peer := range t.ListPeers() {
 		peer.renewConnection()
 		if tick%maintenanceTicks == 0 {

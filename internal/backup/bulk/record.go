@@ -55,7 +55,7 @@ type putRequest struct {
 }
 
 func newPutRequest(importID uint64, isIfAbsent bool) putRequest {
-	put := putRequest{message: &onelogv1.Request{Operations: []*onelogv1.Operation{{}}}, imported: &onelogv1.Imported{}, importID: importID}
+	put := putRequest{message: &onelogv1.Request{Operations: []*onelogv1.Operation{{}}, IsBulk: true}, imported: &onelogv1.Imported{}, importID: importID}
 	if isIfAbsent {
 		put.condition = onelogv1.Condition_CONDITION_ABSENT
 	}

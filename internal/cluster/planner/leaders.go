@@ -30,30 +30,23 @@ const (
 	maxConcentrationDelay = 512 * minConcentrationDelay
 	// A lower rate proves nothing while a node is above busyUtilization, because the requests may have become more expensive.
 	busyUtilization = 0.85
-	// Below trialShare of that capacity, spreading has gained too little to show that it is necessary.
-	// One leader is then tried after trialDelayFactor times the delay, unless that exceeds the maximum.
-	// A trial delays requests, so it also needs a machine above busyMachineUtilization, which would gain from it.
-	busyMachineUtilization = 0.6
-	trialShare             = 1.2
-	trialDelayFactor       = 8
+	// One cache holds less than those of all nodes, so their table reads fit one node only below fittingReaderUtilization in sum.
+	fittingReaderUtilization = 0.1
 )
 
 type copysetState struct {
 	placement.Copyset
 	// concentratedAt is when this planner last saw the copyset become concentrated, or zero.
 	concentratedAt time.Time
-	// fitsSince is zero unless the copyset is spread and its load fits one node, and mayFitSince unless it may fit.
-	fitsSince, mayFitSince time.Time
-	concentrationDelay     time.Duration
+	// fitsSince is zero unless the copyset is spread and its load fits one node.
+	fitsSince          time.Time
+	concentrationDelay time.Duration
 	// balancedAt is when this planner last changed leaders by request rate.
 	balancedAt time.Time
 }
 
 func (s *copysetState) isConcentrationDue(now time.Time) bool {
-	hasLasted := func(since time.Time, delay time.Duration) bool {
-		return !since.IsZero() && now.Sub(since) >= delay && delay <= maxConcentrationDelay
-	}
-	return hasLasted(s.fitsSince, s.concentrationDelay) || hasLasted(s.mayFitSince, trialDelayFactor*s.concentrationDelay)
+	return !s.fitsSince.IsZero() && now.Sub(s.fitsSince) >= s.concentrationDelay
 }
 
 // updateCopysets takes the copysets from a new plan, and keeps the history of those that remain.
@@ -89,27 +82,22 @@ func (p *Planner) trackFittingCopysets(now time.Time) {
 	}
 	for index := range p.copysets {
 		state := &p.copysets[index]
-		trackSince := func(since *time.Time, holds bool) {
-			if state.IsConcentrated || isAnySaturated || !holds {
-				*since = time.Time{}
-			} else if since.IsZero() {
-				*since = now
-			}
-		}
 		isBusy := slices.ContainsFunc(state.NodeIDs, func(id uint32) bool { return p.nodes[id].isServing() && p.nodes[id].load.utilization > busyUtilization })
-		trackSince(&state.fitsSince, !isBusy && p.fitsOneNode(state.NodeIDs, fittingShare))
-		needsCPU := slices.ContainsFunc(state.NodeIDs, func(id uint32) bool { return p.nodes[id].load.machineUtilization > busyMachineUtilization })
-		trackSince(&state.mayFitSince, needsCPU && p.fitsOneNode(state.NodeIDs, trialShare))
+		if state.IsConcentrated || isAnySaturated || isBusy || !p.fitsOneNode(state.NodeIDs) {
+			state.fitsSince = time.Time{}
+		} else if state.fitsSince.IsZero() {
+			state.fitsSince = now
+		}
 	}
 }
 
 // fitsOneNode reports whether one of the nodes could lead for all.
 //
 // The sum of their utilizations overestimates that work, because it counts replication and the
-// overhead of small batches on every node. So a request rate below capacityShare of the one that saturated a leader also fits.
+// overhead of small batches on every node. So a request rate below fittingShare of the one that saturated a leader also fits.
 // That rate is obsolete once the nodes serve more per unit of utilization, because the requests have become cheaper.
 // Without a rate, as after an upgrade or a saturation by table reads, only the readers can show that one leader is too few.
-func (p *Planner) fitsOneNode(nodeIDs []uint32, capacityShare float64) bool {
+func (p *Planner) fitsOneNode(nodeIDs []uint32) bool {
 	var utilization, readerUtilization, requestRate float64
 	var saturationRates []uint64
 	for _, id := range nodeIDs {
@@ -125,11 +113,11 @@ func (p *Planner) fitsOneNode(nodeIDs []uint32, capacityShare float64) bool {
 			saturationRates = append(saturationRates, rate)
 		}
 	}
-	if len(saturationRates) == 0 {
-		return readerUtilization < fittingUtilization
+	if len(saturationRates) == 0 || readerUtilization >= fittingReaderUtilization {
+		return readerUtilization < fittingReaderUtilization
 	}
 	capacity := float64(slices.Min(saturationRates))
-	return utilization < fittingUtilization || requestRate < capacityShare*capacity || requestRate > utilization*capacity
+	return utilization < fittingUtilization || requestRate < fittingShare*capacity || requestRate > utilization*capacity
 }
 
 // proposeArrangements returns the copysets whose IsConcentrated should change, with

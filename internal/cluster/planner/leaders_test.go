@@ -167,8 +167,9 @@ func TestPlanner_ConcentratesOnlyALoadThatFitsOneNode(t *testing.T) {
 	}{
 		"low utilization":          {modelLoad{worker: 0.1, requestRate: 50_000}, minConcentrationDelay},
 		"half the request rate":    {modelLoad{worker: 0.4, requestRate: 10_000}, minConcentrationDelay},
-		"the same request rate":    {modelLoad{worker: 0.4, requestRate: 20_000}, trialDelayFactor * minConcentrationDelay},
-		"a lower rate, busy nodes": {modelLoad{worker: 0.9, requestRate: 1000}, trialDelayFactor * minConcentrationDelay},
+		"the same request rate":    {modelLoad{worker: 0.4, requestRate: 20_000}, never},
+		"a lower rate, busy nodes": {modelLoad{worker: 0.9, requestRate: 1000}, never},
+		"data beyond one cache":    {modelLoad{worker: 0.1, readers: 0.05, requestRate: 1000}, never},
 		"a higher request rate":    {modelLoad{cores: 0.3, requestRate: 25_000}, never},
 		"much cheaper requests":    {modelLoad{worker: 0.2, requestRate: 50_000}, minConcentrationDelay},
 		"few expensive requests":   {modelLoad{readers: 1, requestRate: 100, isSaturated: true}, never},
@@ -184,7 +185,7 @@ func TestPlanner_ConcentratesAgainAfterALeaderWasSlowedForAMoment(t *testing.T) 
 	m.runUnderLoad(planner, time.Minute, applyToAll(modelLoad{worker: 0.6, requestRate: 50_000}))
 	m.runUnderLoad(planner, time.Second, applyToAll(modelLoad{worker: 1, requestRate: 20_000, isSaturated: true}))
 	require.Equal(t, 5, m.countLeaders())
-	require.Equal(t, trialDelayFactor*minConcentrationDelay, m.measureConcentrationDelay(planner, modelLoad{worker: 0.5, requestRate: 10_000}, time.Hour))
+	require.Equal(t, minConcentrationDelay, m.measureConcentrationDelay(planner, modelLoad{worker: 0.5, requestRate: 7000}, time.Hour))
 }
 
 func TestPlanner_ConcentratesUnderLoadOnceColdReadsHaveEnded(t *testing.T) {
@@ -193,23 +194,8 @@ func TestPlanner_ConcentratesUnderLoadOnceColdReadsHaveEnded(t *testing.T) {
 	m.runUnderLoad(planner, time.Second, applyToAll(modelLoad{readers: 1, requestRate: 20_000, isSaturated: true}))
 	load := modelLoad{worker: 0.4, readers: 0.2, requestRate: 7000}
 	require.Equal(t, time.Minute, m.measureConcentrationDelay(planner, load, time.Minute), "the reads need more than one node")
-	load.readers = 0.05
+	load.readers = 0.01
 	require.Equal(t, minConcentrationDelay, m.measureConcentrationDelay(planner, load, time.Minute))
-}
-
-func TestPlanner_TriesNoSingleLeaderOnIdleMachines(t *testing.T) {
-	m, planner := newSpreadModel(t)
-	m.hasIdleMachines = true
-	require.Equal(t, time.Hour, m.measureConcentrationDelay(planner, modelLoad{worker: 0.5, requestRate: 22_000}, time.Hour))
-}
-
-func TestPlanner_StopsTryingOneLeaderThatKeepsSaturating(t *testing.T) {
-	m, planner := newSpreadModel(t)
-	trialCount := 0
-	for ; trialCount < 100 && m.measureConcentrationDelay(planner, modelLoad{worker: 0.5, requestRate: 22_000}, time.Hour) < time.Hour; trialCount++ {
-		m.runUnderLoad(planner, 2*time.Second, applyToAll(saturatingLoad))
-	}
-	require.Equal(t, 7, trialCount)
 }
 
 func TestPlanner_KeepsALoadedCopysetSpreadAfterAChangeOfController(t *testing.T) {

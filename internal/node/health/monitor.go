@@ -84,10 +84,8 @@ func NewMonitor(config Config) *Monitor {
 // SetTransport must precede the start of peers.
 func (m *Monitor) SetTransport(peers *transport.Transport) { m.store.transport = peers }
 
-// Run samples the load and the latencies until ctx ends. clientLoops excludes the loops of the workers.
-func (m *Monitor) Run(ctx context.Context, clientLoops []*eventloop.Loop) {
-	m.sampler.run(ctx, clientLoops)
-}
+// Run samples the load and the latencies until ctx ends.
+func (m *Monitor) Run(ctx context.Context, _ []*eventloop.Loop) { m.sampler.run(ctx) }
 
 // WatchClientAddress lets peers call the node's client address until ctx ends.
 func (m *Monitor) WatchClientAddress(ctx context.Context) { m.reachability.watchClientAddress(ctx) }
@@ -136,6 +134,9 @@ func (m *Monitor) IsNetworkUnstable() bool { return m.faults.isNetworkUnstable.L
 
 // CannotCallPeers reports whether no peer answers at its client address, to which requests are forwarded.
 func (m *Monitor) CannotCallPeers() bool { return m.reachability.cannotCallPeers.Load() }
+
+// IsReadingTables reports whether lookups keep the readers busy, as they do while the caches of a new leader are cold.
+func (m *Monitor) IsReadingTables() bool { return m.sampler.isReadingTables.Load() }
 
 // HasFault reports whether the node cannot serve.
 func (m *Monitor) HasFault() bool { return m.faults.fault.Load() != nil }

@@ -29,9 +29,9 @@ type sampler struct {
 	*environment
 	pinger pinger
 	// latencies is indexed by latencyKind. The pinger has the round trips.
-	latencies      [roundTripLatency]movingMean
-	saturationRate atomic.Uint64
-	isReadBound    atomic.Bool
+	latencies                    [roundTripLatency]movingMean
+	saturationRate               atomic.Uint64
+	isReadBound, isReadingTables atomic.Bool
 	// stallTime is the time.Duration of the syncs above minStall that have ended in this sample.
 	stallTime atomic.Int64
 	// slowReason is nil unless the node is slow.
@@ -39,7 +39,7 @@ type sampler struct {
 
 	// The remaining fields belong to the sampler's goroutine.
 	counters *nodev1.Load
-	// loops starts with the workers' loops, and is parallel to sample.workers.
+	// loops is parallel to sample.workers. Separate client loops are not sampled: spread leaders would multiply their connections.
 	loops                      []sampledLoop
 	machineBusyTime            time.Duration
 	sentBytes                  uint64
@@ -84,12 +84,9 @@ func (s *sampler) observeSync(duration time.Duration) {
 }
 
 // run samples rarely and sends nothing while neither the node nor a peer has requests.
-func (s *sampler) run(ctx context.Context, clientLoops []*eventloop.Loop) {
+func (s *sampler) run(ctx context.Context) {
 	for _, w := range s.Workers {
 		s.loops = append(s.loops, sampledLoop{Loop: w.Loop})
-	}
-	for _, loop := range clientLoops {
-		s.loops = append(s.loops, sampledLoop{Loop: loop})
 	}
 	s.counters, s.sample.workers = s.getLoad(), make([]workerSample, len(s.loops))
 	var loadedUntil time.Time
@@ -192,6 +189,7 @@ func (s *sampler) sampleReaders(busyNs uint64) {
 	lookupCount, scanCount := s.Readers.getQueueLengths()
 	s.sample.hasReadBacklog = scanCount > 0 || lookupCount > 0 && fetchCount > s.fetchCount
 	s.sample.readerUtilization = float64(busyNs) / float64(s.sample.duration)
+	s.isReadingTables.Store(fetchCount > s.fetchCount && s.sample.readerUtilization > coldReaderUtilization)
 	s.readerBusyTime, s.fetchCount = busyTime, fetchCount
 }
 

@@ -14,6 +14,8 @@ const (
 	backlogDelay       = 3 * time.Millisecond
 	// Requests also wait in sockets, where no trace sees them. That is a backlog during more than socketBacklogShare of a sample.
 	socketBacklogShare = 0.5
+	// Above coldReaderUtilization, a node declines further leaderships.
+	coldReaderUtilization = 0.3
 	// fullCoreUtilization is a limit by itself, because it counts CPU time and not wall time.
 	fullCoreUtilization = 0.95
 	// maxSchedulingDelay is the wakeup latency beyond which a process with spare cores is short of CPU.
@@ -34,7 +36,7 @@ const (
 	maxBacklogTime     = 2 * time.Second
 )
 
-// workerSample is the part of a loadSample for one worker, or one separate client loop.
+// workerSample is the part of a loadSample for one worker.
 type workerSample struct {
 	// utilization and socketBacklog are the shares of the sample in eventloop.Loop.GetBusyTime and GetBacklogTime.
 	utilization, socketBacklog float64

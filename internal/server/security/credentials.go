@@ -3,6 +3,7 @@ package security
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -10,9 +11,12 @@ import (
 	"log/slog"
 	"net"
 	"os"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/dorellpay/onelog/internal/network"
 )
@@ -37,11 +41,15 @@ func (f Files) LoadClientConfig() (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return loaded.newConfig(), nil
+	config := loaded.newConfig()
+	config.SessionTicketsDisabled = false
+	return config, nil
 }
 
 // identity is the immutable content of Files.
 type identity struct {
+	// ticketKey is new with each identity, because a resumed session is not verified against a reloaded CA.
+	ticketKey   [32]byte
 	contents    [][]byte
 	certificate tls.Certificate
 	authorities *x509.CertPool
@@ -65,6 +73,7 @@ func (f Files) loadIdentity(previous *identity, getTime func() time.Time) (*iden
 	if previous != nil && slices.EqualFunc(previous.contents, loaded.contents, bytes.Equal) {
 		return previous, nil
 	}
+	rand.Read(loaded.ticketKey[:])
 	if !loaded.authorities.AppendCertsFromPEM(loaded.contents[0]) {
 		return nil, fmt.Errorf("CA file %s contains no PEM certificate", f.CA)
 	}
@@ -101,7 +110,7 @@ func (i *identity) newConfig() *tls.Config {
 		ClientCAs:        i.authorities,
 		ClientAuth:       tls.RequireAndVerifyClientCert,
 		VerifyConnection: requireNode,
-		// A resumed session would skip verification against a reloaded CA.
+		// Nodes do not resume their sessions with each other.
 		SessionTicketsDisabled: true,
 		// Small first records help only browsers, and cost a system call each.
 		DynamicRecordSizingDisabled: true,
@@ -114,6 +123,9 @@ func requireNode(state tls.ConnectionState) error {
 	}
 	return nil
 }
+
+// A port starts at most handshakesPerCore handshakes per second, which leaves over half of the CPU to requests.
+const handshakesPerCore, handshakeBurst = 1000, 256
 
 // NodeCredentials is a node's TLS identity. Each handshake uses the latest valid
 // content of its files.
@@ -201,16 +213,25 @@ func (c *NodeCredentials) GetCertificate() *x509.Certificate {
 
 // NewServerConfig returns the configuration of a listener that accepts every
 // unrevoked certificate of the CA. The server then checks roles per request.
+// It bounds the rate of handshakes, and resumes sessions until the files change.
 func (c *NodeCredentials) NewServerConfig() *tls.Config {
-	return c.newListenerConfig(nil)
-}
-
-func (c *NodeCredentials) newListenerConfig(verify func(tls.ConnectionState) error) *tls.Config {
+	handshakes := rate.NewLimiter(rate.Limit(handshakesPerCore*runtime.GOMAXPROCS(0)), handshakeBurst)
 	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		config := c.current.Load().newConfig()
-		config.VerifyConnection, config.Time = c.newVerifier(hello.Conn, verify), c.getTime
+		if err := handshakes.Wait(hello.Context()); err != nil {
+			return nil, err
+		}
+		current := c.current.Load()
+		config := c.newConnectionConfig(current, hello.Conn, nil)
+		config.SessionTicketsDisabled = false
+		config.SetSessionTicketKeys([][32]byte{current.ticketKey})
 		return config, nil
 	}}
+}
+
+func (c *NodeCredentials) newConnectionConfig(current *identity, connection net.Conn, verify func(tls.ConnectionState) error) *tls.Config {
+	config := current.newConfig()
+	config.VerifyConnection, config.Time = c.newVerifier(connection, verify), c.getTime
+	return config
 }
 
 // WrapNetwork returns a network on which both ends of a connection are nodes.
@@ -228,7 +249,9 @@ func (n nodeNetwork) Listen(ctx context.Context, address string) (net.Listener, 
 	if err != nil {
 		return nil, err
 	}
-	return tls.NewListener(n.credentials.TrackConnections(listener), n.credentials.newListenerConfig(requireNode)), nil
+	return tls.NewListener(n.credentials.TrackConnections(listener), &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		return n.credentials.newConnectionConfig(n.credentials.current.Load(), hello.Conn, requireNode), nil
+	}}), nil
 }
 
 func (n nodeNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
@@ -241,8 +264,7 @@ func (n nodeNetwork) Dial(ctx context.Context, address string) (net.Conn, error)
 		return nil, err
 	}
 	connection = &trackedConnection{Conn: connection, list: &n.credentials.revocations}
-	config := n.credentials.current.Load().newConfig()
-	config.VerifyConnection, config.Time = n.credentials.newVerifier(connection, requireNode), n.credentials.getTime
+	config := n.credentials.newConnectionConfig(n.credentials.current.Load(), connection, requireNode)
 	// The gRPC port requires the protocol name, and the peer port ignores it.
 	config.ServerName, config.NextProtos = host, []string{"h2"}
 	secured := tls.Client(connection, config)

@@ -106,7 +106,16 @@ func runOutdatedMembershipScenario(t *testing.T, options options, wipedCount int
 		outdated, readded, wiped := others[0], others[1], others[2:2+wipedCount]
 		s.requireRemoval(keyspace.MetadataShard, readded)
 		time.Sleep(20 * time.Millisecond)
+		// A voter that reaches all others would take the leadership, and update the outdated one.
 		s.fabric.Block(getHosts(leader), getHosts(outdated))
+		s.fabric.Partition(getHosts(others[2]), getHosts(others[3]))
+		s.waitUntil(recoveryTimeout, "a new voter", func() error {
+			if current := findReplica(leader.requireStatus(), keyspace.MetadataShard); current.Membership.Version < 4 {
+				return fmt.Errorf("the leader's replica is %v", current)
+			}
+			return nil
+		})
+		s.fabric.Block(getHosts(others[1:]...), getHosts(outdated))
 		s.waitUntil(recoveryTimeout, "a new voter, and a flush of the outdated membership", func() error {
 			current, old := findReplica(leader.requireStatus(), keyspace.MetadataShard), findReplica(outdated.requireStatus(), keyspace.MetadataShard)
 			if current.Membership.Version < 4 || old.Membership.Version >= 4 || old.FlushedIndex < old.AppliedIndex {

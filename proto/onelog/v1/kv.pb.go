@@ -1206,6 +1206,8 @@ type Request struct {
 	// With retry_deadline_ms: the time since the call's start, to which nodes add their delays. It shows that the
 	// deadline has passed even if cluster time was set back. An age below 1 second may be omitted.
 	CallAgeMs uint32 `protobuf:"varint,13,opt,name=call_age_ms,json=callAgeMs,proto3" json:"call_age_ms,omitempty"`
+	// Stream only: the request is batch work, which waits while the node has other requests.
+	IsBulk bool `protobuf:"varint,20,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
 	// Only between nodes.
 	Step          *Step `protobuf:"bytes,15,opt,name=step,proto3" json:"step,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1331,6 +1333,13 @@ func (x *Request) GetCallAgeMs() uint32 {
 		return x.CallAgeMs
 	}
 	return 0
+}
+
+func (x *Request) GetIsBulk() bool {
+	if x != nil {
+		return x.IsBulk
+	}
+	return false
 }
 
 func (x *Request) GetStep() *Step {
@@ -1983,6 +1992,7 @@ type RequestBatch struct {
 	// The writes and reads that the sender has shed since its previous batch: see ResponseBatch.
 	ShedWriteCount uint32 `protobuf:"varint,8,opt,name=shed_write_count,json=shedWriteCount,proto3" json:"shed_write_count,omitempty"`
 	ShedReadCount  uint32 `protobuf:"varint,9,opt,name=shed_read_count,json=shedReadCount,proto3" json:"shed_read_count,omitempty"`
+	ShedHotCount   uint32 `protobuf:"varint,10,opt,name=shed_hot_count,json=shedHotCount,proto3" json:"shed_hot_count,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -2066,6 +2076,13 @@ func (x *RequestBatch) GetShedReadCount() uint32 {
 	return 0
 }
 
+func (x *RequestBatch) GetShedHotCount() uint32 {
+	if x != nil {
+		return x.ShedHotCount
+	}
+	return 0
+}
+
 type ResponseBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
@@ -2082,8 +2099,11 @@ type ResponseBatch struct {
 	// its new writes and reads for the node, chosen at random, instead of sending them. At most 990.
 	ShedWritePermille uint32 `protobuf:"varint,8,opt,name=shed_write_permille,json=shedWritePermille,proto3" json:"shed_write_permille,omitempty"`
 	ShedReadPermille  uint32 `protobuf:"varint,9,opt,name=shed_read_permille,json=shedReadPermille,proto3" json:"shed_read_permille,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If not 0, it replaces shed_write_permille for the writes of hot_slot, which has most of the node's load.
+	ShedHotPermille uint32 `protobuf:"varint,10,opt,name=shed_hot_permille,json=shedHotPermille,proto3" json:"shed_hot_permille,omitempty"`
+	HotSlot         uint32 `protobuf:"varint,11,opt,name=hot_slot,json=hotSlot,proto3" json:"hot_slot,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -2161,6 +2181,20 @@ func (x *ResponseBatch) GetShedWritePermille() uint32 {
 func (x *ResponseBatch) GetShedReadPermille() uint32 {
 	if x != nil {
 		return x.ShedReadPermille
+	}
+	return 0
+}
+
+func (x *ResponseBatch) GetShedHotPermille() uint32 {
+	if x != nil {
+		return x.ShedHotPermille
+	}
+	return 0
+}
+
+func (x *ResponseBatch) GetHotSlot() uint32 {
+	if x != nil {
+		return x.HotSlot
 	}
 	return 0
 }
@@ -3257,7 +3291,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"allowEmpty\x12\x18\n" +
 	"\areverse\x18\x06 \x01(\bR\areverse\x12\x1d\n" +
 	"\n" +
-	"end_before\x18\a \x01(\fR\tendBefore\"\xe9\x04\n" +
+	"end_before\x18\a \x01(\fR\tendBefore\"\x82\x05\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x124\n" +
 	"\n" +
@@ -3275,7 +3309,8 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	" \x01(\x04R\x0fretryDeadlineMs\x12(\n" +
 	"\x10retry_time_epoch\x18\v \x01(\x04R\x0eretryTimeEpoch\x12B\n" +
 	"\x0fimport_position\x18\f \x01(\v2\x19.onelog.v1.ImportPositionR\x0eimportPosition\x12\x1e\n" +
-	"\vcall_age_ms\x18\r \x01(\rR\tcallAgeMs\x12#\n" +
+	"\vcall_age_ms\x18\r \x01(\rR\tcallAgeMs\x12\x17\n" +
+	"\ais_bulk\x18\x14 \x01(\bR\x06isBulk\x12#\n" +
 	"\x04step\x18\x0f \x01(\v2\x0f.onelog.v1.StepR\x04step\"\xf5\x02\n" +
 	"\x04Step\x12(\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x14.onelog.v1.Step.TypeR\x04type\x12\x1d\n" +
@@ -3346,7 +3381,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"Resolution\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x12.onelog.v1.OutcomeR\aoutcome\x12&\n" +
-	"\x05error\x18\x02 \x01(\v2\x10.onelog.v1.ErrorR\x05error\"\xce\x02\n" +
+	"\x05error\x18\x02 \x01(\v2\x10.onelog.v1.ErrorR\x05error\"\xf4\x02\n" +
 	"\fRequestBatch\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.onelog.v1.RequestR\brequests\x12-\n" +
 	"\x12disable_forwarding\x18\x02 \x01(\bR\x11disableForwarding\x12\x1c\n" +
@@ -3356,7 +3391,9 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\vget_routing\x18\x05 \x01(\v2\x1c.onelog.v1.GetRoutingRequestR\n" +
 	"getRouting\x12(\n" +
 	"\x10shed_write_count\x18\b \x01(\rR\x0eshedWriteCount\x12&\n" +
-	"\x0fshed_read_count\x18\t \x01(\rR\rshedReadCount\"\xb4\x02\n" +
+	"\x0fshed_read_count\x18\t \x01(\rR\rshedReadCount\x12$\n" +
+	"\x0eshed_hot_count\x18\n" +
+	" \x01(\rR\fshedHotCount\"\xfb\x02\n" +
 	"\rResponseBatch\x121\n" +
 	"\tresponses\x18\x01 \x03(\v2\x13.onelog.v1.ResponseR\tresponses\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x17\n" +
@@ -3364,7 +3401,10 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\arouting\x18\x04 \x01(\v2\x12.onelog.v1.RoutingR\arouting\x12/\n" +
 	"\aleaders\x18\x05 \x03(\v2\x15.onelog.v1.LeadershipR\aleaders\x12.\n" +
 	"\x13shed_write_permille\x18\b \x01(\rR\x11shedWritePermille\x12,\n" +
-	"\x12shed_read_permille\x18\t \x01(\rR\x10shedReadPermille\"X\n" +
+	"\x12shed_read_permille\x18\t \x01(\rR\x10shedReadPermille\x12*\n" +
+	"\x11shed_hot_permille\x18\n" +
+	" \x01(\rR\x0fshedHotPermille\x12\x19\n" +
+	"\bhot_slot\x18\v \x01(\rR\ahotSlot\"X\n" +
 	"\n" +
 	"Leadership\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1b\n" +

@@ -245,6 +245,7 @@ func (m *Request) CloneVT() *Request {
 	r.RetryTimeEpoch = m.RetryTimeEpoch
 	r.ImportPosition = m.ImportPosition.CloneVT()
 	r.CallAgeMs = m.CallAgeMs
+	r.IsBulk = m.IsBulk
 	r.Step = m.Step.CloneVT()
 	if rhs := m.Operations; rhs != nil {
 		tmpContainer := make([]*Operation, len(rhs))
@@ -450,6 +451,7 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 	r.GetRouting = m.GetRouting.CloneVT()
 	r.ShedWriteCount = m.ShedWriteCount
 	r.ShedReadCount = m.ShedReadCount
+	r.ShedHotCount = m.ShedHotCount
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -478,6 +480,8 @@ func (m *ResponseBatch) CloneVT() *ResponseBatch {
 	r.Routing = m.Routing.CloneVT()
 	r.ShedWritePermille = m.ShedWritePermille
 	r.ShedReadPermille = m.ShedReadPermille
+	r.ShedHotPermille = m.ShedHotPermille
+	r.HotSlot = m.HotSlot
 	if rhs := m.Responses; rhs != nil {
 		tmpContainer := make([]*Response, len(rhs))
 		for k, v := range rhs {
@@ -1207,6 +1211,9 @@ func (this *Request) EqualVT(that *Request) bool {
 	if !this.Step.EqualVT(that.Step) {
 		return false
 	}
+	if this.IsBulk != that.IsBulk {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1507,6 +1514,9 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 	if this.ShedReadCount != that.ShedReadCount {
 		return false
 	}
+	if this.ShedHotCount != that.ShedHotCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1570,6 +1580,12 @@ func (this *ResponseBatch) EqualVT(that *ResponseBatch) bool {
 		return false
 	}
 	if this.ShedReadPermille != that.ShedReadPermille {
+		return false
+	}
+	if this.ShedHotPermille != that.ShedHotPermille {
+		return false
+	}
+	if this.HotSlot != that.HotSlot {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2609,6 +2625,18 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsBulk {
+		i--
+		if m.IsBulk {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Step != nil {
 		size, err := m.Step.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3255,6 +3283,11 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShedHotCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShedHotCount))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.ShedReadCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShedReadCount))
 		i--
@@ -3344,6 +3377,16 @@ func (m *ResponseBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HotSlot != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HotSlot))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.ShedHotPermille != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShedHotPermille))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.ShedReadPermille != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShedReadPermille))
@@ -4649,6 +4692,9 @@ func (m *Request) SizeVT() (n int) {
 		l = m.Step.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsBulk {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4890,6 +4936,9 @@ func (m *RequestBatch) SizeVT() (n int) {
 	if m.ShedReadCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShedReadCount))
 	}
+	if m.ShedHotCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShedHotCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4927,6 +4976,12 @@ func (m *ResponseBatch) SizeVT() (n int) {
 	}
 	if m.ShedReadPermille != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShedReadPermille))
+	}
+	if m.ShedHotPermille != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShedHotPermille))
+	}
+	if m.HotSlot != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HotSlot))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7015,6 +7070,26 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBulk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBulk = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8523,6 +8598,25 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShedHotCount", wireType)
+			}
+			m.ShedHotCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShedHotCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8751,6 +8845,44 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShedReadPermille |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShedHotPermille", wireType)
+			}
+			m.ShedHotPermille = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShedHotPermille |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HotSlot", wireType)
+			}
+			m.HotSlot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HotSlot |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13013,6 +13145,26 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBulk", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBulk = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14513,6 +14665,25 @@ func (m *RequestBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShedHotCount", wireType)
+			}
+			m.ShedHotCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShedHotCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14741,6 +14912,44 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ShedReadPermille |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShedHotPermille", wireType)
+			}
+			m.ShedHotPermille = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShedHotPermille |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HotSlot", wireType)
+			}
+			m.HotSlot = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HotSlot |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
