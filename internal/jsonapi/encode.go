@@ -55,6 +55,8 @@ type Error struct {
 	Reason  string `json:"reason,omitempty"`
 	Message string `json:"message"`
 	Outcome string `json:"outcome,omitempty"`
+	// TransmissionOutcome is set if Outcome is unknown only because a library or proxy may have sent the request before.
+	TransmissionOutcome string `json:"transmission_outcome,omitempty"`
 	// FailedIndex and Record describe a failed condition and the state that it saw.
 	FailedIndex *uint32 `json:"failed_index,string,omitempty"`
 	*Record

@@ -16,6 +16,10 @@ import (
 func TestSession_IsRenewedOnlyIfNoAttemptMayHaveTakenEffect(t *testing.T) {
 	const sessionExpired = onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED
 	runTest(t, func(t *testing.T, f fixture) {
+		// The refusal causes a refresh of the routing, whose time would replace the shard's.
+		for _, n := range f.Nodes[1:] {
+			n.ClockError.Store(1)
+		}
 		shardTime, isOutcomeLost := &onelogv1.ShardTime{TimeMs: 1 << 50, Epoch: 9}, false
 		f.handleWrites(func(a servertest.Attempt) {
 			switch session := a.Request.Session; {

@@ -109,10 +109,15 @@ func writeFailure(w http.ResponseWriter, r *http.Request, message *onelogv1.Requ
 	if code := getStatusCodes(response).http; code == http.StatusTooManyRequests || code == http.StatusServiceUnavailable {
 		w.Header().Set("Retry-After", "1")
 	}
+	ownOutcome := response.Outcome
 	if isReplayableWrite(r, message) {
 		markReplayUnknown(response)
 	}
-	writeJSON(w, getStatusCodes(response).http, jsonapi.NewError(message, response))
+	failure := jsonapi.NewError(message, response)
+	if response.Outcome != ownOutcome {
+		failure.TransmissionOutcome = request.FormatOutcome(ownOutcome)
+	}
+	writeJSON(w, getStatusCodes(response).http, failure)
 }
 
 func writeJSON(w http.ResponseWriter, code int, reply jsonapi.Reply) {

@@ -40,7 +40,7 @@ func TestHTTP_ReportsTransientRefusalOfIdempotentWriteAsUnknown(t *testing.T) {
 				prepare(c)
 				statusCode, reply := sendWithIdempotencyKey(t, c, "POST", "/v1/increment/key", `{"delta": 1}`, "pay")
 				require.Equal(t, http.StatusGatewayTimeout, statusCode)
-				require.Contains(t, reply, `"outcome":"unknown"`)
+				require.Contains(t, reply, `"outcome":"unknown","transmission_outcome":"not_applied"`)
 				_, reply = sendWithIdempotencyKey(t, c, "POST", "/v1/txn", `{"operations": [{"get": {"key": "key"}}]}`, "read")
 				require.Contains(t, reply, `"outcome":"not_applied"`)
 			})
