@@ -2,6 +2,7 @@ package bench
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -57,7 +58,8 @@ func sendHTTP(ctx context.Context, transport http.RoundTripper, origin string, m
 	if err != nil {
 		return nil, err
 	}
-	httpRequest.Header = header
+	// Without GetBody, the transport does not replay a write, so transmission_outcome is that of the attempt.
+	httpRequest.Header, httpRequest.GetBody = header, nil
 	httpResponse, err := transport.RoundTrip(httpRequest)
 	if err != nil {
 		return nil, err
@@ -148,7 +150,7 @@ func decodeHTTP(message *onelogv1.Request, httpResponse *http.Response, body []b
 		response.Outcome = request.ConditionFailed
 	default:
 		response.Outcome = request.NotApplied
-		if document.Outcome != request.FormatOutcome(request.NotApplied) {
+		if cmp.Or(document.TransmissionOutcome, document.Outcome) != request.FormatOutcome(request.NotApplied) {
 			response.Outcome = request.Unknown
 		}
 		response.Error = &onelogv1.Error{Code: onelogv1.ErrorCode(onelogv1.ErrorCode_value["ERROR_CODE_"+strings.ToUpper(document.Code)]), Message: document.Message}
