@@ -50,8 +50,9 @@ type exchange struct {
 	// isHot marks a write of the node's hot slot. bulkSize is 0 unless the bulkGate counts the local attempt.
 	isHot    bool
 	bulkSize int32
-	// controller is nil unless it counts the local attempt.
-	controller *admission.Controller
+	// controller is nil unless it counts the local attempt, for countedShard.
+	countedShard uint32
+	controller   *admission.Controller
 	retryDeadline
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/admission"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -42,7 +43,7 @@ func (e *exchange) selectController() (*admission.Controller, admission.Request)
 	if b.connection.class != request.ClassClient || e.isProbe || e.message.Scan != nil {
 		return nil, admission.Request{}
 	}
-	arrived := admission.Request{Client: &b.flows.writes, Shard: e.shard, TransitDelay: b.socketDelay}
+	arrived := admission.Request{Client: &b.flows.writes, Shard: e.countedShard, TransitDelay: b.socketDelay}
 	if deadline := e.getDeadline(); deadline != 0 {
 		arrived.Timeout = deadline - b.readAt + b.socketDelay
 	}
@@ -67,6 +68,10 @@ func (e *exchange) enterController() (mayStart bool) {
 		return s.controllers.bulk.beginRequest(e, now)
 	}
 	s.controllers.bulk.recordForeground(now)
+	// A transaction counts for the shard of its last operation. If that has failed, the wait for it is no backlog of this node.
+	if e.countedShard = e.shard; len(e.message.Operations) > 1 {
+		e.countedShard = keyspace.GetShard(keyspace.GetSlot(e.message.Operations[len(e.message.Operations)-1].Key), e.batch.view.getShardCount())
+	}
 	e.isHot = !request.IsRead(e.message) && s.controllers.hot.RecordWrite(e.slot, &s.controllers.writes)
 	controller, arrived := e.selectController()
 	if controller == nil || controller.AdmitRequest(arrived, now) {
@@ -103,7 +108,7 @@ func (e *exchange) leaveController(response *onelogv1.Response) {
 	} else if request.IsTransient(response) {
 		result = admission.ResultRedirected
 	}
-	e.controller.FinishRequest(e.shard, result, e.batch.readAt, e.batch.server.getUptime())
+	e.controller.FinishRequest(e.countedShard, result, e.batch.readAt, e.batch.server.getUptime())
 	e.controller = nil
 }
 

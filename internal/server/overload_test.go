@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/testkit/servertest"
@@ -266,5 +267,31 @@ func TestBulkWrites_ThatWaitTooLongAreRefusedBeforeTheirTimeout(t *testing.T) {
 		bulk.pending.Wait()
 		require.Positive(t, bulk.refusedCount)
 		require.Zero(t, bulk.unknownCount)
+	})
+}
+
+func TestOverload_IsNotInferredFromTransactionsThatWaitForAFailedShard(t *testing.T) {
+	runOverloadTest(t, func(t *testing.T, c *servertest.Cluster) {
+		isFailed := func(key []byte) bool { return keyspace.GetShard(keyspace.GetSlot(key), overloadShardCount)%3 != 0 }
+		c.SetHandler(func(a servertest.Attempt) {
+			if isFailed(a.Request.Operations[1].Key) {
+				time.AfterFunc(2*time.Second, func() {
+					a.Reply(request.NewRefusal(0, request.NewRefusalError(request.ReasonParticipantFailed, "mock failure")))
+				})
+			} else {
+				time.AfterFunc(time.Millisecond, a.Apply)
+			}
+		})
+		store := c.NewClient(client.Config{})
+		send := func(_ context.Context, key string, done func(onelogv1.Outcome)) {
+			ctx, cancel := context.WithTimeout(t.Context(), 2500*time.Millisecond)
+			message := &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Put, Key: []byte("a" + key)}, {Type: request.Put, Key: []byte(key)}}}
+			store.Submit(ctx, message, func(response *onelogv1.Response) {
+				cancel()
+				done(response.Outcome)
+			})
+		}
+		offerLoad(t, send, 1, 8*time.Second).pending.Wait()
+		require.Zero(t, store.GetStats().OverloadCount)
 	})
 }

@@ -6,8 +6,23 @@ func init() { mutations = append(mutations, admissionMutations...) }
 var admissionMutations = []mutation{
 	{
 		name:         "node_admits_every_request",
-		replacements: []replacement{{"internal/server/overload.go", "b.connection.class != request.ClassClient", "true"}},
+		replacements: []replacement{{"internal/server/overload.go", "b.connection.class != request.ClassClient ||", "true ||"}},
 		tests:        []testName{{"internal/server", "TestOverload_KeepsGoodputAndLatencyAtThreeTimesTheCapacity"}},
+	},
+	{
+		name:         "hot_slot_shares_the_limit",
+		replacements: []replacement{{"internal/admission/hot.go", "return h.slot.Load() == uint32(slot)+1", "return false"}},
+		tests:        []testName{{"internal/router", "TestDo_ServesOtherKeysOfTheShardOfAHotKey"}},
+	},
+	{
+		name:         "bulk_writes_do_not_yield",
+		replacements: []replacement{{"internal/server/overload.go", "s.controllers.bulk.recordForeground(now)", ""}},
+		tests:        []testName{{"internal/server", "TestBulkWrites_YieldToOtherRequests"}},
+	},
+	{
+		name:         "leader_stays_behind_a_cut_link",
+		replacements: []replacement{{"internal/consensus/transfer.go", "g.tickCutLink() || ", ""}},
+		tests:        []testName{{"internal/testkit/sim", "TestCutLink_MovesTheLeadersUntilItIsRestored"}},
 	},
 	{
 		name:         "network_delay_counts_as_backlog",

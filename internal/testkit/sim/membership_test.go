@@ -110,7 +110,7 @@ func runOutdatedMembershipScenario(t *testing.T, options options, wipedCount int
 		s.fabric.Block(getHosts(leader), getHosts(outdated))
 		s.fabric.Partition(getHosts(others[2]), getHosts(others[3]))
 		s.waitUntil(recoveryTimeout, "a new voter", func() error {
-			if current := findReplica(leader.requireStatus(), keyspace.MetadataShard); current.Membership.Version < 4 {
+			if current := findReplica(leader.requireStatus(), keyspace.MetadataShard); current.Membership.Version < 4 || current.IsChangingMembership {
 				return fmt.Errorf("the leader's replica is %v", current)
 			}
 			return nil
