@@ -251,4 +251,3 @@ func (l *Limiter) getBacklogRate() float64 {
 	}
 	return l.growth.getFinishedIn(1000)
 }
-
