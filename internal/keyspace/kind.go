@@ -13,6 +13,8 @@ const (
 	// KindTimer orders the extended records of a shard by deadline, in its first slot. It needs format version 5.
 	KindTimer
 
+	// KindRun starts the keys under which the engine keeps the records that expire, in a shard's last slot. No record has it.
+	KindRun Kind = 0xFE
 	// kindLimit ends a slot. It is no kind, so a new kind changes no Span.
 	kindLimit Kind = 0xFF
 )

@@ -12,7 +12,8 @@ import (
 // writeCauses maps the NodeStatus counters of written bytes to their label.
 var writeCauses = map[string]string{
 	"log_payload_bytes": "log_payload", "log_padding_bytes": "log_padding", "log_overhead_bytes": "log_overhead", "log_moved_bytes": "log_moved",
-	"flush_bytes": "flush", "compaction_bytes": "compaction", "expiry_bytes": "expiry", "snapshot_table_bytes": "snapshot", "engine_wal_bytes": "engine_wal",
+	"flush_bytes": "flush", "compaction_bytes": "compaction", "expiry_bytes": "expiry", "run_merge_bytes": "run_merge",
+	"snapshot_table_bytes": "snapshot", "engine_wal_bytes": "engine_wal",
 }
 
 // statusCollector exports NodeStatus, which it computes once per scrape.
@@ -39,8 +40,10 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	sink.sendGauge("cluster_shards", "Shards of the cluster, including the metadata group.", uint64(len(c.node.LoadTopology().GetShards())))
 	sink.sendReplicaGauges(status)
 	if s := c.node.phase.Load().store; s != nil {
-		sink.sendGauge("table_obsolete_bytes", "Size of the replaced tables that exports, snapshots and scans keep on the disk.",
-			s.engine.GetStats().ObsoleteBytes)
+		tables := s.engine.GetStats()
+		sink.sendGauge("table_obsolete_bytes", "Size of the replaced tables that exports, snapshots and scans keep on the disk.", tables.ObsoleteBytes)
+		sink.sendGauge("run_filter_bytes", "Memory of the filters of the records that expire.", tables.RunFilterBytes)
+		sink.sendGauge("run_filter_needed_bytes", "Memory that those filters need. They get up to a quarter of the memory budget.", tables.WideRunFilterBytes)
 	}
 	sink.sendCounters(status.Counters)
 	sink.sendLoad(status.Load)

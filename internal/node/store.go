@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/eventloop"
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/node/health"
@@ -90,7 +91,7 @@ func (c *Config) buildLogOptions(d datadir.Directory) logstore.Options {
 func (c *Config) buildEngineOptions(d datadir.Directory) engine.Options {
 	return engine.Options{
 		FS: c.FS, Directory: d.JoinPath(datadir.TablesName), Logger: c.Logger, CacheSize: c.GetCacheSize(), MaxOpenTableCount: c.MaxOpenTableCount,
-		MemtableBudget: c.MemtableBudget, Tuning: c.EngineTuning,
+		MemtableBudget: c.MemtableBudget, RunFilterBudget: c.MemoryBudget / 4, Tuning: c.EngineTuning,
 		OnCorruption: func(error) {}, OnFailure: func(error) {},
 	}
 }
@@ -182,6 +183,7 @@ func (s *store) openFiles() (err error) {
 	s.config.Marker.StartBoot(s.log)
 	engineOptions.Congestion, engineOptions.OnFailure, engineOptions.OnCorruption = &s.congestion, s.fail, s.reportDamage
 	engineOptions.OnDamageChange = s.handleDamageChange
+	engineOptions.AllowsRuns = func() bool { return format.GetVersion(s.node.LoadTopology()) >= engine.RunFormatVersion }
 	for shard := range s.shardCount + 1 {
 		engineOptions.Spans = append(engineOptions.Spans, keyspace.GetSpan(shard, s.shardCount))
 	}

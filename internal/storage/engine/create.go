@@ -46,7 +46,7 @@ func (e *Engine) CreateShards(ctx context.Context, shards []EmptyShard) error {
 			return fmt.Errorf("create shard %d: %w", created.Span.Shard, err)
 		}
 	}
-	if err := e.ingestTables(ctx, writer.paths, pebble.KeyRange{}); err != nil {
+	if err := e.ingestTables(ctx, writer.paths, pebble.KeyRange{}, nil); err != nil {
 		return fmt.Errorf("create %d shards: %w", len(shards), err)
 	}
 	writer.paths = nil

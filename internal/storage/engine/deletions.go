@@ -1,14 +1,20 @@
 package engine
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/dorellpay/onelog/internal/shardtime"
+	"github.com/dorellpay/onelog/internal/storage/memtable"
 )
 
 const (
 	// maxSampleCount bounds the lookups of one keySample.
 	maxSampleCount = 16
+	// maxValueSampleCount is about the most keys that a flush looks up for estimateHiddenValueBytes.
+	maxValueSampleCount = 64
 	// A flush looks up one deleted key in every storedBytes/bytesPerSampleStep. If the deleted records are a fifth
 	// of the shard, that is expected to include 8 of them, even if they are all of the largest size, 1 MiB.
 	bytesPerSampleStep = 8 * 5 << 20
@@ -58,7 +64,7 @@ func (e *Engine) estimateHiddenBytes(tombstones *tombstoneSample, shardTime *sha
 	}
 	// An error only enlarges the sample.
 	span := e.findShard(tombstones.deletedKeys[0]).span
-	storedBytes, _ := e.db.EstimateDiskUsage(span.StateKey, span.End)
+	storedBytes, _ := e.estimateMainSize(span)
 	// The hash selects the keys, because a stride can miss every large record of a regular layout.
 	keysPerSample := max(min(storedBytes/bytesPerSampleStep, uint64(len(tombstones.deletedKeys))/maxSampleCount), 1)
 	for _, key := range tombstones.deletedKeys {
@@ -69,18 +75,45 @@ func (e *Engine) estimateHiddenBytes(tombstones *tombstoneSample, shardTime *sha
 	return size
 }
 
-// getLiveSize returns 0 after a failed read, which only lowers the estimate. The event listener reports corruption.
-func (e *Engine) getLiveSize(key []byte, shardTime *shardtime.Time) uint64 {
-	if !e.MayContain(key) {
+// estimateHiddenValueBytes returns the size of the live values in runs that the entries of cursor will overwrite or delete.
+func (e *Engine) estimateHiddenValueBytes(owner *shard, cursor memtable.Cursor, shardTime *shardtime.Time) (size uint64) {
+	values := e.getRunSet(owner).values
+	if len(values) == 0 {
 		return 0
+	}
+	keysPerSample := uint64(max(cursor.GetCount()/maxValueSampleCount, 1))
+	for ; cursor.GetCount() > 0; cursor.Advance() {
+		key, _ := cursor.GetEntry()
+		hash := hashRunKey(key)
+		if hash%keysPerSample != 0 || !slices.ContainsFunc(values, func(member *run) bool { return member.mayContain(key, hash) }) {
+			continue
+		}
+		if found, isStub := decodeStub(e.getLiveValue(key, shardTime)); isStub {
+			size += (uint64(len(key)) + found.size) * keysPerSample
+		}
+	}
+	return size
+}
+
+func (e *Engine) getLiveSize(key []byte, shardTime *shardtime.Time) uint64 {
+	if value := e.getLiveValue(key, shardTime); value != nil {
+		return uint64(len(key) + len(value))
+	}
+	return 0
+}
+
+// getLiveValue reads a main key. It returns nil after a failed read, which only lowers an estimate. The event listener reports corruption.
+func (e *Engine) getLiveValue(key []byte, shardTime *shardtime.Time) []byte {
+	if !e.MayContain(key) {
+		return nil
 	}
 	value, closer, err := e.db.Get(key)
 	if err != nil {
-		return 0
+		return nil
 	}
 	defer closer.Close()
 	if _, isLive := getExpiry(key, value, shardTime); !isLive {
-		return 0
+		return nil
 	}
-	return uint64(len(key) + len(value))
+	return bytes.Clone(value)
 }

@@ -11,9 +11,9 @@ import (
 	"github.com/dorellpay/onelog/internal/keyspace"
 )
 
-// Detach makes the view keep only the files of the tables that overlap its range. Until then it keeps those of all shards,
+// Detach makes the view keep only the files of the tables that overlap its range, and of its shard's runs. Until then it keeps those of all shards,
 // because an iterator pins Pebble's whole version. It suits a slow ascending walk, and precedes the first step.
-// It visits every table's metadata, so it must not run on a worker. The walk then bypasses the block cache.
+// It lists the shard's tables, so it must not run on a worker. The walk then bypasses the block cache.
 func (v *View) Detach() error {
 	if v.isStarted || v.order == descending || v.detached != nil {
 		return errors.New("view: Detach expects an attached, ascending view before its first step")
@@ -22,18 +22,45 @@ func (v *View) Detach() error {
 		return err
 	}
 	defer v.engine.calls.Done()
-	v.detached = &detachedCursor{engine: v.engine, levels: listPinnedTables(v.iterator, v.lower, v.upper)}
-	// The iterator keeps the files until they are retained.
-	v.engine.fs.retained.addTables(v.detached.getFileSizes())
+	upper := v.upper
+	if owner := v.engine.findShard(v.lower); owner != nil && bytes.Compare(upper, owner.span.End) < 0 {
+		upper = owner.span.End
+	}
+	levels := listPinnedTables(v.iterator, v.lower, upper)
+	for level := range levels {
+		levels[level] = slices.DeleteFunc(levels[level], func(table pebble.SSTableInfo) bool {
+			return !isRunKey(table.Smallest.UserKey) && bytes.Compare(table.Smallest.UserKey, v.upper) >= 0
+		})
+	}
+	v.detached = v.engine.retainFiles(levels)
 	return v.pinnedIterator.Close()
 }
 
-// listPinnedTables returns the tables of an iterator's version that overlap [lower, upper), in the order of SSTables,
-// with the size of the whole file in Size. The version is private: TestDetach_KeepsOnlyTheFilesOfItsRange verifies the names.
+// retainFiles requires that an iterator pins the tables.
+func (e *Engine) retainFiles(levels [][]pebble.SSTableInfo) *detachedCursor {
+	cursor := &detachedCursor{engine: e, levels: levels}
+	e.fs.retained.addTables(cursor.getFileSizes())
+	return cursor
+}
+
+// retainTables keeps the files of the current tables that overlap [lower, upper), until the caller closes the result.
+func (e *Engine) retainTables(lower, upper []byte) (*detachedCursor, error) {
+	pinned, err := e.pinTables(nil)
+	if err != nil {
+		return nil, err
+	}
+	defer pinned.Close()
+	return e.retainFiles(listPinnedTables(pinned.iterator, lower, upper)), nil
+}
+
+// listPinnedTables returns the tables of an iterator's version that overlap [lower, upper), in the order of SSTables, with the size of the
+// whole file in Size. Unlike SSTables, it visits no others below level 0. The version is private: TestDetach_KeepsOnlyTheFilesOfItsRange verifies the names.
 func listPinnedTables(iterator *pebble.Iterator, lower, upper []byte) (levels [][]pebble.SSTableInfo) {
-	for _, level := range getField(reflect.ValueOf(iterator), "readState", "current", "Levels").Seq2() {
+	version, bounds := getField(reflect.ValueOf(iterator), "readState", "current"), pebble.KeyRange{Start: lower, End: upper}
+	for level := range getField(version, "Levels").Len() {
 		var tables []pebble.SSTableInfo
-		for metadata := range iterateTables(level) {
+		overlapping := version.MethodByName("Overlaps").Call([]reflect.Value{reflect.ValueOf(level), reflect.ValueOf(bounds.UserKeyBounds())})[0]
+		for metadata := range overlapping.MethodByName("All").Call(nil)[0].Seq() {
 			table := pebble.SSTableInfo{TableInfo: metadata.Interface().(interface{ TableInfo() pebble.TableInfo }).TableInfo()}
 			if bytes.Compare(table.Smallest.UserKey, upper) < 0 && table.Largest.IsUpperBoundFor(bytes.Compare, lower) {
 				reflect.ValueOf(&table.BackingSSTNum).Elem().Set(getField(metadata, "TableBacking", "DiskFileNum"))

@@ -42,6 +42,10 @@ type Options struct {
 	Spans []keyspace.Span
 	// CacheSize bounds the block cache and the key filters together.
 	CacheSize int64
+	// RunFilterBudget bounds the memory of the filters of the runs. 0 selects CacheSize.
+	RunFilterBudget int64
+	// AllowsRuns, if not nil, reports whether the cluster's format version has runs. It must not block.
+	AllowsRuns func() bool
 	// MaxOpenTableCount, unless 0, lowers the number of descriptors for the reads of lookups, views and compactions.
 	MaxOpenTableCount int
 	// MemtableBudget is the node's total memtable size. The levels are sized by
@@ -86,6 +90,13 @@ type Engine struct {
 	hashSeed       maphash.Seed
 	filterRequests chan *shard
 
+	// runSets is replaced under mutex.
+	runSets                    atomic.Pointer[runSets]
+	lastRunID, resultReadCount atomic.Uint64
+	runCandidates              shardQueue
+	// runLock serializes the tasks that replace runs. It precedes the lock of a shard.
+	runLock, runWakeup chan struct{}
+
 	mutex  sync.Mutex // Guards the fields below. Never held across I/O.
 	closed bool
 	// generation grows at the start and at the end of each ingestion, so it is
@@ -98,6 +109,8 @@ type Engine struct {
 	unreadable     unreadableTables
 	positions      tablePositions
 	stats          Stats
+	// runProblem is the error of the last maintenance of the runs, or "".
+	runProblem string
 	// statsChanged is closed and replaced when stats changes.
 	statsChanged chan struct{}
 	// refreshCount numbers the calls of refreshStats, and storedRefreshNumber is that of stats.
@@ -123,6 +136,7 @@ func Open(options Options) (*Engine, error) {
 	e.refreshStats()
 	e.refreshDamage()
 	e.calls.Go(e.runMaintenance)
+	e.calls.Go(e.runRunMaintenance)
 	e.calls.Go(e.runDamageTracker)
 	e.calls.Go(e.runRereads)
 	e.calls.Go(e.runFilterBuilder)
@@ -133,6 +147,7 @@ func Open(options Options) (*Engine, error) {
 func newEngine(options Options) *Engine {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.CacheSize = cmp.Or(options.CacheSize, defaultCacheSize)
+	options.RunFilterBudget = cmp.Or(options.RunFilterBudget, options.CacheSize)
 	options.MaxOpenTableCount = min(cmp.Or(options.MaxOpenTableCount, maxOpenTableCount), maxOpenTableCount)
 	options.MemtableBudget = min(cmp.Or(options.MemtableBudget, maxFlushRoundSize), maxFlushRoundSize)
 	e := &Engine{
@@ -142,6 +157,8 @@ func newEngine(options Options) *Engine {
 		ingestLock:     make(chan struct{}, 1),
 		hashSeed:       maphash.MakeSeed(),
 		filterRequests: make(chan *shard),
+		runLock:        make(chan struct{}, 1),
+		runWakeup:      make(chan struct{}, 1),
 		iterators:      map[*pebble.Iterator]struct{}{},
 		statsChanged:   make(chan struct{}),
 		unreadable:     unreadableTables{failures: map[string]readFailure{}, wakeup: make(chan struct{}, 1)},
@@ -152,6 +169,7 @@ func newEngine(options Options) *Engine {
 	}
 	e.tuning.MinExpiredBytes = min(e.tuning.MinExpiredBytes, uint64(options.MemtableBudget/64+1))
 	e.shards.Store(&[]*shard{})
+	e.runSets.Store(&runSets{})
 	for _, span := range options.Spans {
 		e.registerShard(span)
 	}
@@ -200,6 +218,9 @@ func (e *Engine) openDatabase() error {
 	e.pebbleOptions.ErrorIfNotExists = !isNew
 	if err := e.openPebble(); err != nil {
 		return err
+	}
+	if err := e.discoverRuns(); err != nil {
+		return errors.Join(markCorruption(err), e.db.Close())
 	}
 	// The format file is last, so that it implies a complete database.
 	if isNew {
@@ -273,7 +294,8 @@ func (e *Engine) acquireLock(ctx context.Context, lock chan struct{}) error {
 
 // ingestTables durably adds the staged tables at paths and, if excise is
 // valid, removes the previous content of that range in the same step.
-func (e *Engine) ingestTables(ctx context.Context, paths []string, excise pebble.KeyRange) error {
+// runChanges has the sets of the shards whose runs change, which are locked.
+func (e *Engine) ingestTables(ctx context.Context, paths []string, excise pebble.KeyRange, runChanges runSets) error {
 	if err := e.acquireLock(ctx, e.ingestLock); err != nil {
 		return err
 	}
@@ -290,13 +312,16 @@ func (e *Engine) ingestTables(ctx context.Context, paths []string, excise pebble
 	if err != nil {
 		return err
 	}
-	e.setPreviousTables(previous)
+	e.setPreviousTables(previous, nil)
 	if excise.Valid() {
-		err = e.ingestAndExcise(paths, excise)
+		err = e.ingestAndExcise(paths, excise, previous)
 	} else {
 		err = e.db.Ingest(context.Background(), paths)
 	}
-	e.setPreviousTables(nil)
+	if err != nil {
+		runChanges = nil
+	}
+	e.setPreviousTables(nil, runChanges)
 	_ = previous.Close() // It has read nothing, so it has no error.
 	// Pebble does not see a failed MANIFEST write: see guardedFS.
 	if err = cmp.Or(e.fs.getFailure(), err); err != nil {
@@ -306,9 +331,10 @@ func (e *Engine) ingestTables(ctx context.Context, paths []string, excise pebble
 	return nil
 }
 
-func (e *Engine) setPreviousTables(iterator *pebble.Iterator) {
+func (e *Engine) setPreviousTables(iterator *pebble.Iterator, runChanges runSets) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	e.previousTables = iterator
+	e.publishRunSets(runChanges)
 	e.generation.Add(1)
 }

@@ -11,13 +11,20 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-func (e *Engine) ingestAndExcise(paths []string, excise pebble.KeyRange) error {
-	// The only error is for a live table that Pebble has no file for.
-	levels, _ := e.db.SSTables(pebble.WithKeyRangeFilter(excise.Start, excise.End))
-	divided := slices.DeleteFunc(slices.Concat(levels...), func(table pebble.SSTableInfo) bool {
+// ingestAndExcise takes an iterator of the tables before it.
+func (e *Engine) ingestAndExcise(paths []string, excise pebble.KeyRange, previous *pebble.Iterator) error {
+	var err error
+	if len(paths) == 0 {
+		err = e.db.Excise(context.Background(), excise)
+	} else {
+		_, err = e.db.IngestAndExcise(context.Background(), paths, nil, nil, excise)
+	}
+	if err == nil {
+		return nil
+	}
+	divided := slices.DeleteFunc(slices.Concat(listPinnedTables(previous, excise.Start, excise.End)...), func(table pebble.SSTableInfo) bool {
 		return bytes.Compare(table.Smallest.UserKey, excise.Start) >= 0 && bytes.Compare(table.Largest.UserKey, excise.End) < 0
 	})
-	_, err := e.db.IngestAndExcise(context.Background(), paths, nil, nil, excise)
 	return e.confineExciseError(e.findShard(excise.Start), divided, err)
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // rewriteProgress is the position of a rewrite, which replaces a shard's
-// tables, chunk by chunk, with copies that have only the newest version of each
+// main tables, chunk by chunk, with copies that have only the newest version of each
 // live record. It needs no index and no tombstones, and is also a full compaction.
 //
 // Each chunk is read and replaced under the shard's lock, so no flush or
@@ -24,6 +24,15 @@ type rewriteProgress struct {
 	expiredBytes uint64
 	// liveShare is the part of the last chunk that was copied.
 	liveShare float64
+}
+
+func (s *shard) startRewrite() {
+	s.rewrite = &rewriteProgress{nextKey: s.span.StateKey, expiredBytes: s.histogram.expiredBytes}
+}
+
+// estimateMainSize returns the bytes of a shard's tables without its runs.
+func (e *Engine) estimateMainSize(span keyspace.Span) (uint64, error) {
+	return e.db.EstimateDiskUsage(span.StateKey, getRunsStart(span))
 }
 
 // getMinRewriteGain returns the expired bytes below which no shard is worth the syncs of a rewrite.
@@ -39,7 +48,7 @@ func (e *Engine) isRewriteDue(shard *shard, expiredBytes uint64, isIdle bool) (b
 	if max(expiredBytes, unmergedBytes) < e.getMinRewriteGain() {
 		return false, nil
 	}
-	storedBytes, err := e.db.EstimateDiskUsage(shard.span.StateKey, shard.span.End)
+	storedBytes, err := e.estimateMainSize(shard.span)
 	if err != nil {
 		return false, err
 	}
@@ -54,7 +63,7 @@ func (e *Engine) isRewriteDue(shard *shard, expiredBytes uint64, isIdle bool) (b
 }
 
 // ReclaimIdle is for a shard that takes too few writes to flush soon. It starts a rewrite if one is due
-// at the flushed time. Otherwise it reports whether a flush at shardTime would make one due.
+// at the flushed time. Otherwise it reports whether a flush at shardTime would make one due, or a task for its runs.
 func (e *Engine) ReclaimIdle(ctx context.Context, span keyspace.Span, shardTime *shardtime.Time) (needsFlush bool, err error) {
 	if err := e.beginCall(); err != nil {
 		return false, err
@@ -67,6 +76,9 @@ func (e *Engine) ReclaimIdle(ctx context.Context, span keyspace.Span, shardTime 
 	defer shard.unlock()
 	if shard.histogram == nil || shard.rewrite != nil {
 		return false, nil
+	}
+	if flushedTime := shard.flushedTime.Load(); flushedTime != nil && e.hasRunTask(shard, shardTime) && !e.hasRunTask(shard, flushedTime) {
+		return true, nil
 	}
 	if shard.isIdle, err = e.isRewriteDue(shard, shard.histogram.getExpiredBytesAt(shardTime), true); !shard.isIdle {
 		return false, e.checkError(err)
@@ -101,7 +113,7 @@ func (e *Engine) reclaimExpired(shard *shard) (hasMore bool, liveShare float64, 
 		if isDue, err := e.isRewriteDue(shard, shard.histogram.expiredBytes, isIdle); !isDue {
 			return false, 0, err
 		}
-		shard.rewrite = &rewriteProgress{nextKey: shard.span.StateKey, expiredBytes: shard.histogram.expiredBytes}
+		shard.startRewrite()
 	}
 	progress := shard.rewrite
 	if err := e.rewriteChunk(shard); err != nil {
@@ -128,12 +140,12 @@ func (e *Engine) rewriteChunk(shard *shard) error {
 	writer := tableWriter{engine: e, tableSize: uint64(e.tuning.TableSize), logIndex: state.GetIndex()}
 	defer writer.removeTables()
 	excise := pebble.KeyRange{Start: progress.nextKey}
-	if excise.End, err = e.copyLiveRecords(&writer, progress, span.End, &shardTime); err != nil {
+	if excise.End, err = e.copyLiveRecords(&writer, progress, getRunsStart(span), &shardTime); err != nil {
 		return err
 	}
 	// The first chunk replaces the state key too: a remainder with only that
 	// key would keep a whole file alive. The last chunk updates the histogram.
-	isFirst, isLast := bytes.Equal(excise.Start, span.StateKey), bytes.Equal(excise.End, span.End)
+	isFirst, isLast := bytes.Equal(excise.Start, span.StateKey), bytes.Equal(excise.End, getRunsStart(span))
 	if isLast {
 		histogram.expiredBytes -= progress.expiredBytes
 	}
@@ -146,12 +158,12 @@ func (e *Engine) rewriteChunk(shard *shard) error {
 	if err != nil {
 		return err
 	}
-	if err := e.ingestTables(e.ctx, writer.paths, excise); err != nil {
+	if err := e.ingestTables(e.ctx, writer.paths, excise, nil); err != nil {
 		return err
 	}
 	writer.paths, progress.nextKey = nil, excise.End
 	if isLast {
-		shard.rewrite = nil
+		shard.rewrite, shard.hasMainResults = nil, false
 		shard.unmergedBytes.Store(0)
 		shard.discardedBytes.Store(0)
 		e.setExpiryState(shard, histogram, state)

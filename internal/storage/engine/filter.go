@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/priority"
 )
 
@@ -21,7 +22,7 @@ const (
 	filterCacheDivisor = 8
 )
 
-// keyFilter is an in-memory Bloom filter of all keys of one shard. It rejects
+// keyFilter is an in-memory Bloom filter of all main keys of one shard. It rejects
 // an absent key with one cache miss, where Pebble opens one table per level.
 //
 // A shard gets a new filter when its lookups of absent keys have cost as much
@@ -55,7 +56,19 @@ func (f *keyFilter) getSize() int {
 // MayContain returns false only if the tables do not hold key. It does no I/O
 // and takes no lock, so a worker can call it to avoid a Reader.
 func (e *Engine) MayContain(key []byte) bool {
-	return e.checkFilter(e.findShard(key), key, ^uint64(0))
+	shard := e.findShard(key)
+	if keyspace.GetKind(key) == keyspace.KindIdempotency {
+		set, hash := e.getRunSet(shard), hashRunKey(key)
+		for _, candidate := range set.results {
+			if candidate.mayContain(key, hash) {
+				return true
+			}
+		}
+		if set.lacksMainResults {
+			return false
+		}
+	}
+	return e.checkFilter(shard, key, ^uint64(0))
 }
 
 func (e *Engine) checkFilter(shard *shard, key []byte, generation uint64) bool {
@@ -114,7 +127,7 @@ func (e *Engine) runFilterBuilder() {
 func (e *Engine) considerFilter(shard *shard) error {
 	shard.hasMisses.Store(true)
 	shard.missBudget.Store(e.tuning.MinMissCount)
-	storedBytes, err := e.db.EstimateDiskUsage(shard.span.StateKey, shard.span.End)
+	storedBytes, err := e.estimateMainSize(shard.span)
 	if err != nil {
 		return err
 	}
@@ -132,11 +145,11 @@ func (e *Engine) buildFilter(shard *shard) error {
 		return err
 	}
 	// The scan would fail at a damaged table, and the filter would report the keys of a lost range as absent.
-	if e.hasDamagedTable(shard) || e.getLostRanges(shard.span.Shard) != nil {
+	if e.isDamaged(shard) {
 		shard.unlock()
 		return nil
 	}
-	pinned, err := e.pinTables(&pebble.IterOptions{LowerBound: shard.span.Start, UpperBound: shard.span.End})
+	pinned, err := e.pinTables(&pebble.IterOptions{LowerBound: shard.span.Start, UpperBound: getRunsStart(shard.span)})
 	if err != nil {
 		shard.unlock()
 		return err

@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -50,17 +51,19 @@ func (e *Engine) Flush(ctx context.Context, requests []FlushRequest) error {
 	return e.IngestFlushes(ctx, flushes)
 }
 
-// StagedFlush is the written table of one FlushRequest. It holds the shard's lock until IngestFlushes.
+// StagedFlush is the written tables of one FlushRequest. It holds the shard's lock until IngestFlushes.
 type StagedFlush struct {
 	request   FlushRequest
 	shard     *shard
 	histogram *expiryHistogram
-	writer    tableWriter
+	// hiddenValueBytes estimates the values in runs whose stubs the flush replaces.
+	hiddenValueBytes uint64
+	stagedTables
 }
 
 func releaseFlushes(flushes ...*StagedFlush) {
 	for _, staged := range flushes {
-		staged.writer.removeTables()
+		staged.removeTables()
 		staged.shard.unlock()
 	}
 }
@@ -79,7 +82,7 @@ func (e *Engine) StageFlush(ctx context.Context, request FlushRequest) (*StagedF
 	if err != nil {
 		return nil, err
 	}
-	staged := &StagedFlush{request: request, shard: shard, writer: tableWriter{engine: e}}
+	staged := &StagedFlush{request: request, shard: shard, stagedTables: stagedTables{writer: tableWriter{engine: e}}}
 	if err := cmp.Or(ctx.Err(), e.writeStagedTable(staged)); err != nil {
 		releaseFlushes(staged)
 		return nil, fmt.Errorf("flush shard %d: %w", request.Span.Shard, err)
@@ -102,7 +105,7 @@ func (e *Engine) writeStagedTable(staged *StagedFlush) error {
 		shard.flushedTime.Store(nil)
 	}
 	staged.histogram = shard.histogram.cloneAt(&shardTime)
-	if err := e.writeMemtable(&staged.writer, shard, request, staged.histogram); err != nil {
+	if err := e.writeMemtable(staged, &shardTime); err != nil {
 		return err
 	}
 	shard.unmergedBytes.Add(staged.writer.size)
@@ -121,14 +124,20 @@ func (e *Engine) IngestFlushes(ctx context.Context, flushes []*StagedFlush) erro
 	}
 	var paths []string
 	var size uint64
+	runChanges := runSets{}
 	for _, staged := range flushes {
-		paths, size = append(paths, staged.writer.paths...), size+staged.writer.size
+		shardPaths, shardSize := staged.listPaths()
+		paths, size = append(paths, shardPaths...), size+shardSize
+		if len(staged.router.runs) > 0 || staged.router.hasMainResults {
+			runChanges[getLastSlot(staged.shard.span)] = staged.router.extendRunSet(e.getRunSet(staged.shard))
+		}
 	}
-	if err := e.ingestTables(ctx, paths, pebble.KeyRange{}); err != nil {
+	if err := e.ingestTables(ctx, paths, pebble.KeyRange{}, runChanges); err != nil {
 		return fmt.Errorf("flush: %w", err)
 	}
 	for _, staged := range flushes {
-		staged.writer.paths = nil
+		staged.markIngested()
+		staged.shard.hiddenValueBytes.Add(staged.hiddenValueBytes)
 		staged.shard.mayLackState.Store(false)
 		e.removeUnreadableKeys(staged.shard, staged.request.Table)
 		e.setExpiryState(staged.shard, staged.histogram, staged.request.State)
@@ -141,62 +150,106 @@ func (e *Engine) IngestFlushes(ctx context.Context, flushes []*StagedFlush) erro
 	return nil
 }
 
-// writeMemtable writes one table and adds its records to histogram. An expired
-// record becomes a tombstone, because an older value of its key may exist.
-func (e *Engine) writeMemtable(writer *tableWriter, shard *shard, request FlushRequest, histogram *expiryHistogram) error {
-	shardTime := shardtime.FromState(request.State)
-	cursor := request.Table.NewCursor(request.Span.Start, request.Span.End)
+// writeMemtable writes the main table and any runs. An expired record under
+// a main key becomes a tombstone, because an older value of that key may exist.
+func (e *Engine) writeMemtable(staged *StagedFlush, shardTime *shardtime.Time) error {
+	shard, request, writer, router := staged.shard, staged.request, &staged.writer, &staged.router
+	cursor := request.Table.NewCursor(request.Span.Start, getRunsStart(request.Span))
 	if count := request.Table.GetCount() - cursor.GetCount(); count > 0 {
 		return fmt.Errorf("%d keys are outside the span", count)
 	}
-	var discardableCount uint64
-	var tombstones tombstoneSample
+	*router = e.makeFlushRouter(shard, request)
 	// The state key sorts first and holds the histogram, hence two passes.
-	for pass := *cursor; pass.GetCount() > 0; pass.Advance() {
-		key, value := pass.GetEntry()
-		switch expiresAt, isLive := getExpiry(key, value, &shardTime); {
+	discardableCount, err := e.countRecords(staged, *cursor, shardTime)
+	if err != nil {
+		return err
+	}
+	staged.hiddenValueBytes = e.estimateHiddenValueBytes(shard, *cursor, shardTime)
+	usesOperands := shard.chooseOperands(discardableCount)
+	stored := storedState{applied: request.State, histogram: staged.histogram, lostRanges: e.getLostRanges(request.Span.Shard)}
+	if err := writer.addState(request.Span, stored); err != nil {
+		return err
+	}
+	for ; cursor.GetCount() > 0 && err == nil; cursor.Advance() {
+		key, value := cursor.GetEntry()
+		expiresAt, isLive := getExpiry(key, value, shardTime)
+		if !isLive {
+			if !router.isSeparatedResult(key) {
+				err = writer.addEntry(key, nil)
+			}
+			continue
+		}
+		if value, err = router.routeRecord(key, value); value == nil || err != nil {
+			continue
+		}
+		if e.addFilterKey(shard, key); usesOperands && isDiscardable(key, value, expiresAt) {
+			err = writer.addOperand(key, value)
+		} else {
+			err = writer.addEntry(key, value)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return cmp.Or(writer.finishTable(), router.finishRuns(shardTime, request.State.Index))
+}
+
+// makeFlushRouter leaves a few large values under their main keys, because a run costs a file.
+func (e *Engine) makeFlushRouter(shard *shard, request FlushRequest) recordRouter {
+	if !e.allowsRuns(e.getRunSet(shard)) {
+		return recordRouter{}
+	}
+	router, size := e.newRecordRouter(shard.span, request.State.Index+1), 0
+	for key, value := range request.Table.ListEntries() {
+		if router.makeStub(key, value) != nil {
+			size += len(value)
+		}
+		if size >= e.tuning.MinValueRunSize {
+			return router
+		}
+	}
+	router.values = nil
+	return router
+}
+
+// countRecords adds what a flush writes under main keys to its histogram, and returns the number of discardable records.
+func (e *Engine) countRecords(staged *StagedFlush, cursor memtable.Cursor, shardTime *shardtime.Time) (discardableCount uint64, _ error) {
+	histogram := staged.histogram
+	var tombstones tombstoneSample
+	var lastResultExpiry uint64
+	for ; cursor.GetCount() > 0; cursor.Advance() {
+		key, value := cursor.GetEntry()
+		switch expiresAt, isLive := getExpiry(key, value, shardTime); {
+		case staged.router.isSeparatedResult(key):
+			if lastResultExpiry = max(lastResultExpiry, expiresAt); len(value) == 0 {
+				return 0, errors.New("an idempotency record is deleted, expected that it expires")
+			}
 		case !isLive:
 			histogram.expiredBytes += uint64(len(key))
 			tombstones.addTombstone(key, value)
 		case expiresAt != 0:
-			histogram.addRecord(key, value, expiresAt, &shardTime)
+			if encoded := staged.router.makeStub(key, value); encoded != nil {
+				value = encoded
+			}
+			histogram.addRecord(key, value, expiresAt, shardTime)
 			if isDiscardable(key, value, expiresAt) {
 				discardableCount++
 			}
 		}
 	}
-	histogram.expiredBytes += e.estimateHiddenBytes(&tombstones, &shardTime)
-	usesOperands := shard.chooseOperands(discardableCount)
-	stored := storedState{applied: request.State, histogram: histogram, lostRanges: e.getLostRanges(request.Span.Shard)}
-	if err := writer.addState(request.Span, stored); err != nil {
-		return err
+	if lastResultExpiry != 0 {
+		// The empty bucket is for GetLastExpiry.
+		histogram.retentions.addRecord(0, lastResultExpiry, shardTime.GetRetention())
 	}
-	for ; cursor.GetCount() > 0; cursor.Advance() {
-		key, value := cursor.GetEntry()
-		expiresAt, isLive := getExpiry(key, value, &shardTime)
-		if isLive {
-			e.addFilterKey(shard, key)
-		} else {
-			value = nil
-		}
-		var err error
-		if usesOperands && isDiscardable(key, value, expiresAt) {
-			err = writer.addOperand(key, value)
-		} else {
-			err = writer.addEntry(key, value)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return writer.finishTable()
+	histogram.expiredBytes += e.estimateHiddenBytes(&tombstones, shardTime)
+	return discardableCount, nil
 }
 
-// getExpiry returns whether an encoded record is neither a tombstone nor expired at
+// getExpiry returns whether an encoded record or stub is neither a tombstone nor expired at
 // shardTime, and the retention time at which a live one expires, or 0. A malformed
 // record is live, so that it reaches a reader that reports it.
 func getExpiry(key, value []byte, shardTime *shardtime.Time) (expiresAt uint64, isLive bool) {
-	record, err := keyspace.DecodeRecord(value)
+	record, err := decodeHeader(value)
 	if err != nil || record.ExpiresAt == 0 {
 		return 0, len(value) > 0
 	}

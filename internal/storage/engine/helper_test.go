@@ -28,7 +28,7 @@ func getTestTuning() Tuning {
 	tuning := GetDefaultTuning()
 	tuning.Level0Depth, tuning.TableSize, tuning.BlockSize = 2, 2<<10, 512
 	tuning.MinExpiredBytes, tuning.RewriteChunkSize, tuning.MinMissCount = 1, 3<<10, 1
-	tuning.BaseLevelFactor = 32
+	tuning.BaseLevelFactor, tuning.RunFanIn = 32, 2
 	return tuning
 }
 
@@ -68,6 +68,14 @@ func openTestEngine(t require.TestingT, device *simdisk.Disk) (*Engine, *callbac
 func makeKey(span keyspace.Span, number int) []byte {
 	return fmt.Appendf(bytes.Clone(span.Start), "key%05d", number)
 }
+
+// makeResultKey returns the key of an idempotency record, in the first or the last slot of span.
+func makeResultKey(span keyspace.Span, number int) []byte {
+	slot := [][]byte{span.Start, span.End}[number%2][:keyspace.PrefixSize-1]
+	return fmt.Appendf(append(bytes.Clone(slot), byte(keyspace.KindIdempotency)), "result%05d", number)
+}
+
+func allowRuns() bool { return true }
 
 func makeRecord(version, expiresAt uint64, size int) []byte {
 	value := make([]byte, size)

@@ -18,8 +18,8 @@ var errInstallerDone = errors.New("installer is already committed or aborted")
 // Installer replaces the content of a span. It is used by one goroutine, and
 // every call fails after the first error.
 type Installer struct {
-	span    keyspace.Span
-	writer  tableWriter
+	span keyspace.Span
+	stagedTables
 	lastKey []byte
 	// maxSize is 0 unless ForbidGrowth has set it.
 	maxSize uint64
@@ -32,10 +32,11 @@ type Installer struct {
 
 // NewInstaller returns an installer for span. It does no I/O.
 func (e *Engine) NewInstaller(span keyspace.Span) *Installer {
-	return &Installer{
-		span:   span,
-		writer: tableWriter{engine: e, tableSize: uint64(e.tuning.TableSize)},
+	installer := &Installer{span: span, stagedTables: stagedTables{writer: tableWriter{engine: e, tableSize: uint64(e.tuning.TableSize)}}}
+	if e.allowsRuns(runSet{}) {
+		installer.router = e.newRecordRouter(span, installationTag)
 	}
+	return installer
 }
 
 // Add stages an encoded record. Keys must ascend and be inside the span.
@@ -67,15 +68,18 @@ func (i *Installer) addRecord(key, value []byte) error {
 		return fmt.Errorf("record of a key with the prefix %x is malformed or empty", key[:keyspace.PrefixSize])
 	}
 	i.lastKey = append(i.lastKey[:0], key...)
+	tableCount, size := i.countTables(), 0
+	if value, err = i.router.routeRecord(key, value); value != nil && err == nil {
+		size, err = len(key)+len(value), i.writer.addEntry(key, value)
+	}
 	switch {
 	case record.ExpiresAt == 0:
 	case keyspace.GetKind(key).UsesRetentionTime():
-		i.retentions.addRecord(len(key)+len(value), record.ExpiresAt)
+		i.retentions.addRecord(size, record.ExpiresAt)
 	default:
-		i.deadlines.addRecord(len(key)+len(value), record.ExpiresAt)
+		i.deadlines.addRecord(size, record.ExpiresAt)
 	}
-	tableCount := len(i.writer.paths)
-	if err := i.writer.addEntry(key, value); err != nil || len(i.writer.paths) == tableCount {
+	if err != nil || i.countTables() == tableCount {
 		return err
 	}
 	return i.checkSpace()
@@ -111,14 +115,19 @@ func (i *Installer) commitTables(ctx context.Context, state *nodev1.AppliedState
 	if err := writer.addStateTable(i.span, storedState{applied: state, histogram: histogram}); err != nil {
 		return err
 	}
+	if err := i.router.finishRuns(&shardTime, state.Index); err != nil {
+		return err
+	}
 	shard, err := e.lockShard(ctx, i.span)
 	if err != nil {
 		return err
 	}
 	defer shard.unlock()
-	if err := e.replaceSpan(ctx, shard, writer); err != nil {
+	paths, size := i.listPaths()
+	if err := e.replaceSpan(ctx, shard, paths, i.router.extendRunSet(runSet{lacksMainResults: true})); err != nil {
 		return err
 	}
+	i.markIngested()
 	shard.mayLackState.Store(false)
 	e.setExpiryState(shard, histogram, state)
 	if e.getLostRanges(i.span.Shard) != nil {
@@ -130,12 +139,12 @@ func (i *Installer) commitTables(ctx context.Context, state *nodev1.AppliedState
 	e.setPosition(i.span.Shard, state)
 	_ = e.StorePositions() // The file has no position of this shard, which is valid.
 	e.refreshDamage()
-	e.updateStats(func(stats *Stats) { stats.SnapshotBytes += writer.size })
+	e.updateStats(func(stats *Stats) { stats.SnapshotBytes += size })
 	return nil
 }
 
-// replaceSpan replaces all tables of a locked shard with those of writer.
-func (e *Engine) replaceSpan(ctx context.Context, shard *shard, writer *tableWriter) error {
+// replaceSpan replaces all tables of a locked shard with those at paths, which have runs.
+func (e *Engine) replaceSpan(ctx context.Context, shard *shard, paths []string, runs runSet) error {
 	e.setPosition(shard.span.Shard, nil)
 	if err := e.StorePositions(); err != nil {
 		return err
@@ -143,10 +152,12 @@ func (e *Engine) replaceSpan(ctx context.Context, shard *shard, writer *tableWri
 	shard.filter.Store(nil)
 	shard.flushedHashes = nil
 	shard.flushedTime.Store(nil)
-	if err := e.ingestTables(ctx, writer.paths, pebble.KeyRange{Start: shard.span.StateKey, End: shard.span.End}); err != nil {
+	excise := pebble.KeyRange{Start: shard.span.StateKey, End: shard.span.End}
+	if err := e.ingestTables(ctx, paths, excise, runSets{getLastSlot(shard.span): runs}); err != nil {
 		return err
 	}
-	writer.paths, shard.rewrite = nil, nil
+	shard.rewrite, shard.hasMainResults = nil, false
+	shard.hiddenValueBytes.Store(0)
 	e.removeUnreadableKeys(shard, nil)
 	shard.discardedBytes.Store(0)
 	shard.unmergedBytes.Store(0)
@@ -155,7 +166,7 @@ func (e *Engine) replaceSpan(ctx context.Context, shard *shard, writer *tableWri
 
 // Abort deletes the staged tables. It is harmless after Commit.
 func (i *Installer) Abort() {
-	i.writer.removeTables()
+	i.removeTables()
 	if i.err == nil {
 		i.err = errInstallerDone
 	}

@@ -1,8 +1,6 @@
 package engine
 
 import (
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -35,10 +33,8 @@ type scheduler struct {
 	retryWakeup chan struct{}
 	// isIdle is false from a wakeup until no work remains.
 	isIdle atomic.Bool
-
-	mutex sync.Mutex
-	// expiryCandidates may need a rewrite. Each shard occurs at most once.
-	expiryCandidates []*shard
+	// expiryCandidates may need a rewrite.
+	expiryCandidates shardQueue
 }
 
 func newScheduler() *scheduler {
@@ -83,26 +79,8 @@ func (s *scheduler) startCompactions() (hasStarted bool) {
 }
 
 func (s *scheduler) addExpiryCandidate(shard *shard) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if !slices.Contains(s.expiryCandidates, shard) {
-		s.expiryCandidates = append(s.expiryCandidates, shard)
-	}
+	s.expiryCandidates.addShard(shard)
 	s.notify()
-}
-
-func (s *scheduler) countExpiryCandidates() int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.expiryCandidates)
-}
-
-func (s *scheduler) takeExpiryCandidate() *shard {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	shard := s.expiryCandidates[0]
-	s.expiryCandidates = s.expiryCandidates[1:]
-	return shard
 }
 
 // runMaintenance runs compactions and rewrites until the engine stops. The two
@@ -128,7 +106,7 @@ func (e *Engine) runMaintenance() {
 			// Under sustained load the work may never run out.
 			e.updateStats(clearFailure)
 		}
-		hasRewrite := current != nil || s.countExpiryCandidates() > 0
+		hasRewrite := current != nil || s.expiryCandidates.countShards() > 0
 		if !hasRewrite || mayCompact && e.GetStats().Level0Depth >= uint64(2*e.tuning.Level0Depth) {
 			if s.startCompactions() {
 				// The output has no logIndexProperty. After an error the file has lower indexes, which are valid.
@@ -210,7 +188,7 @@ func (e *Engine) waitForRetry(delay time.Duration) {
 // and returns the shard to continue with.
 func (e *Engine) continueRewrite(shard *shard) *shard {
 	if shard == nil {
-		shard = e.scheduler.takeExpiryCandidate()
+		shard = e.scheduler.expiryCandidates.takeFirstShard()
 	}
 	startTime := time.Now()
 	hasMore, liveShare, err := e.reclaimExpired(shard)

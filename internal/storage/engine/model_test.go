@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"maps"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -26,22 +27,45 @@ func drawRecords(t *rapid.T, span keyspace.Span, model shardModel) map[string]st
 		}
 		records[string(makeKey(span, number))] = string(record)
 	}
+	for _, number := range rapid.SliceOfN(rapid.IntRange(0, modelKeyCount), 0, 10).Draw(t, "results") {
+		key := string(makeResultKey(span, number))
+		previous, _ := keyspace.DecodeRecord([]byte(model.records[key]))
+		expiresAt := max(previous.ExpiresAt, model.shardTime) + rapid.SampledFrom([]uint64{1, 20_000, 500_000}).Draw(t, "retention")
+		records[key] = string(makeRecord(1, expiresAt, 30))
+	}
 	return records
 }
 
-// Compactions and rewrites run concurrently with every action.
+func requireLookup(t require.TestingT, reader *Reader, key []byte, model shardModel) {
+	value, err := reader.Get(key)
+	require.NoError(t, err)
+	require.True(t, model.records[string(key)] == "" || reader.engine.MayContain(key))
+	if record, _ := keyspace.DecodeRecord(value); record.IsExpired(model.shardTime) {
+		value = nil
+	}
+	require.Equal(t, model.records[string(key)], string(value))
+}
+
+// Compactions, rewrites and merges of runs run concurrently with every action.
 func TestEngine_MatchesModel(t *testing.T) {
 	t.Parallel()
 	rapid.Check(t, func(t *rapid.T) {
 		device := simdisk.New(1)
 		// Without rewrites, compactions get every expired record.
 		expiredPercent := rapid.SampledFrom([]uint64{20, neverExpiredPercent}).Draw(t, "expiredPercent")
+		// The first flushes may precede the upgrade to a format with runs.
+		var allowsRuns atomic.Bool
+		allowsRuns.Store(rapid.Bool().Draw(t, "allowsRuns"))
+		// The smaller budgets leave runs with a narrow filter, or without one.
+		runFilterBudget := rapid.SampledFrom([]int64{1, 300, 1 << 20}).Draw(t, "runFilterBudget")
 		var engine *Engine
 		var log *callbackLog
 		openEngine := func() {
 			log = &callbackLog{}
 			options := makeOptions(device, log)
 			options.Tuning.ExpiredPercent, options.Tuning.BaseLevelFactor = expiredPercent, 8
+			options.Tuning.MinSeparatedSize, options.Tuning.MinValueRunSize = 180, 1000
+			options.AllowsRuns, options.RunFilterBudget = allowsRuns.Load, runFilterBudget
 			var err error
 			engine, err = Open(options)
 			require.NoError(t, err)
@@ -64,6 +88,7 @@ func TestEngine_MatchesModel(t *testing.T) {
 		t.Repeat(map[string]func(*rapid.T){
 			"flush":      flushShards,
 			"flushAgain": flushShards,
+			"upgrade":    func(*rapid.T) { allowsRuns.Store(true) },
 			"install": func(t *rapid.T) {
 				shard := shardGenerator.Draw(t, "shard")
 				empty := shardModel{index: models[shard].index, shardTime: models[shard].shardTime}
@@ -76,13 +101,8 @@ func TestEngine_MatchesModel(t *testing.T) {
 				require.NoError(t, err)
 				for _, number := range rapid.SliceOfN(rapid.IntRange(0, modelKeyCount), 1, 20).Draw(t, "keys") {
 					key := makeKey(testSpans[shard], number)
-					value, err := reader.Get(key)
-					require.NoError(t, err)
-					require.True(t, value == nil || models[shard].records[string(key)] == "" || engine.MayContain(key))
-					if record, _ := keyspace.DecodeRecord(value); record.IsExpired(models[shard].shardTime) {
-						value = nil
-					}
-					require.Equal(t, models[shard].records[string(key)], string(value))
+					requireLookup(t, reader, key, models[shard])
+					requireLookup(t, reader, makeResultKey(testSpans[shard], number), models[shard])
 					upper := makeKey(testSpans[shard], number+5)
 					firstKey, err := reader.FindFirstKey(key, upper)
 					require.NoError(t, err)

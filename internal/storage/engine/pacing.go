@@ -23,16 +23,21 @@ const (
 // shorten as level 0 deepens, and end at twice its target, well before flushes stall.
 // A pause also outlasts a congestion of the disk.
 func (e *Engine) pauseMaintenance(startTime time.Time) {
-	target := int64(e.tuning.Level0Depth)
 	e.mutex.Lock()
-	headroom := min(2*target-int64(e.stats.Level0Depth), target)
+	depth := e.stats.Level0Depth
 	e.mutex.Unlock()
+	e.pauseWork(startTime, 2-float64(depth)/float64(e.tuning.Level0Depth))
+}
+
+// pauseWork takes the full pause at a headroom of 1 or more, and none at 0 or less.
+func (e *Engine) pauseWork(startTime time.Time, headroom float64) {
 	if headroom <= 0 || e.isShortOfSpace.Load() {
 		return
 	}
+	scaleDuration := func(full time.Duration) time.Duration { return time.Duration(float64(full) * min(headroom, 1)) }
 	pauseStart := time.Now()
-	pause := min(pauseStart.Sub(startTime)*time.Duration(maxPauseFactor*headroom)/time.Duration(target), maxPause)
+	pause := min(scaleDuration(pauseStart.Sub(startTime)*maxPauseFactor), maxPause)
 	for pause > 0 && clock.Sleep(e.ctx, pause) == nil {
-		pause = min(e.options.Congestion.GetRemainingTime(), maxCongestionPause*time.Duration(headroom)/time.Duration(target)-time.Since(pauseStart))
+		pause = min(e.options.Congestion.GetRemainingTime(), scaleDuration(maxCongestionPause)-time.Since(pauseStart))
 	}
 }

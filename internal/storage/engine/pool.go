@@ -166,13 +166,17 @@ func (e *Engine) runPoolTrimmer() {
 		if e.isShortOfSpace.Load() {
 			sizeLimit = 0
 		}
-		paths := e.fs.pool.takeUnneededFiles(sizeLimit)
-		for _, path := range paths {
-			_ = e.fs.Remove(path)
-		}
-		// A start needs the space before Pebble deletes any file that a power loss has restored.
-		if len(paths) > 0 {
-			_ = e.fs.syncParent(paths[0])
-		}
+		e.trimPool(sizeLimit)
+	}
+}
+
+func (e *Engine) trimPool(sizeLimit int64) {
+	paths := e.fs.pool.takeUnneededFiles(sizeLimit)
+	for _, path := range paths {
+		_ = e.fs.Remove(path)
+	}
+	// A start needs the space before Pebble deletes any file that a power loss has restored.
+	if len(paths) > 0 {
+		_ = e.fs.syncParent(paths[0])
 	}
 }

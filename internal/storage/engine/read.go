@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ type pinnedIterator struct {
 	iterator   *pebble.Iterator
 	generation uint64
 	lostRanges map[uint32][]keyRange
+	runSets    runSets
 }
 
 func (e *Engine) pinTables(options *pebble.IterOptions) (pinnedIterator, error) {
@@ -39,7 +41,19 @@ func (e *Engine) pinTables(options *pebble.IterOptions) (pinnedIterator, error) 
 		return pinnedIterator{}, err
 	}
 	e.iterators[iterator] = struct{}{}
-	return pinnedIterator{e, iterator, e.generation.Load(), e.damage.lostRanges}, nil
+	return pinnedIterator{e, iterator, e.generation.Load(), e.damage.lostRanges, *e.runSets.Load()}, nil
+}
+
+// cloneUnbounded returns another iterator of the same tables. It runs within a call.
+func (p *pinnedIterator) cloneUnbounded() (clone pinnedIterator, err error) {
+	clone = *p
+	if clone.iterator, err = p.iterator.Clone(pebble.CloneOptions{IterOptions: &pebble.IterOptions{}}); err != nil {
+		return pinnedIterator{}, err
+	}
+	p.engine.mutex.Lock()
+	defer p.engine.mutex.Unlock()
+	p.engine.iterators[clone.iterator] = struct{}{}
+	return clone, nil
 }
 
 func (p *pinnedIterator) beginCall() error {
@@ -52,9 +66,11 @@ func (p *pinnedIterator) beginCall() error {
 // Close releases the tables. It may be called twice, and after Engine.Close.
 func (p *pinnedIterator) Close() error {
 	e, iterator := p.engine, p.iterator
-	p.iterator = nil
+	if p.iterator = nil; iterator == nil {
+		return nil
+	}
 	e.mutex.Lock()
-	if e.closed || iterator == nil {
+	if e.closed {
 		e.mutex.Unlock()
 		return nil
 	}
@@ -86,31 +102,50 @@ func (r *Reader) Get(key []byte) ([]byte, error) {
 	}
 	defer r.engine.calls.Done()
 	shard := r.engine.findShard(key)
-	if !r.engine.checkFilter(shard, key, r.generation) {
-		return nil, nil
-	}
 	if err := shard.findUnreadableKey(key); err != nil {
 		return nil, err
 	}
-	value, err := r.findValue(key, shard == nil || !shard.hasMisses.Load() || shard.filter.Load() != nil)
-	if len(value) == 0 && err == nil {
-		lost := r.findLostRange(key)
-		if lost == nil || !lost.containsKey(key) || !r.matchLostFilters(key) {
-			r.engine.countMiss(shard)
-			return nil, nil
-		}
-		return nil, newLostRangeError(lost)
+	value, err := r.findRecord(shard, key)
+	if err = r.engine.checkError(err); errors.Is(err, ErrDamaged) && shard != nil && !errors.Is(err, errLostRange) {
+		r.engine.addUnreadableKey(shard, key, r.generation, err)
 	}
-	if err != nil {
-		if err = r.engine.checkError(err); errors.Is(err, ErrDamaged) && shard != nil {
-			r.engine.addUnreadableKey(shard, key, r.generation, err)
+	return value, err
+}
+
+func (r *Reader) findRecord(shard *shard, key []byte) ([]byte, error) {
+	isResult := keyspace.GetKind(key) == keyspace.KindIdempotency
+	if set := r.runSets.getRunSet(shard); isResult {
+		if value, err := r.findRunEntry(set.results, key); value != nil || err != nil || set.lacksMainResults {
+			return value, err
 		}
+	}
+	if !r.engine.checkFilter(shard, key, r.generation) {
+		return nil, nil
+	} else if isResult {
+		r.engine.resultReadCount.Add(1)
+	}
+	value, err := r.findValue(key, shard == nil || !shard.hasMisses.Load() || shard.filter.Load() != nil)
+	if err != nil {
 		return nil, err
+	} else if len(value) == 0 {
+		if lost := r.findLostRange(key); lost != nil && lost.containsKey(key) && r.matchLostFilters(key) {
+			return nil, newLostRangeError(lost)
+		}
+		r.engine.countMiss(shard)
+		return nil, nil
 	}
 	if expiresAt, _ := getExpiry(key, value, &shardtime.Time{}); shard != nil && isDiscardable(key, value, expiresAt) {
 		shard.discardableHitCount.Add(1)
 	}
-	return value, nil
+	record, err := r.resolveStub(shard, key, value)
+	if record == nil && err == nil && shard != nil {
+		if flushedTime := shard.flushedTime.Load(); flushedTime != nil {
+			if _, isLive := getExpiry(key, value, flushedTime); isLive {
+				return nil, errMissingValue
+			}
+		}
+	}
+	return record, err
 }
 
 // FindFirstKey returns a key in [lower, upper] below which that range has no record. It may lack one itself.
@@ -153,11 +188,7 @@ func (r *Reader) findValue(key []byte, isLikely bool) ([]byte, error) {
 			return value, err
 		}
 	}
-	if !r.iterator.SeekPrefixGE(key) {
-		return nil, r.iterator.Error()
-	}
-	value, err := r.iterator.ValueAndErr()
-	return bytes.Clone(value), err
+	return r.seekValue(key)
 }
 
 const (
@@ -176,6 +207,8 @@ type View struct {
 	order        keyOrder
 	// detached replaces the iterator and tableCursor, from Detach until Close.
 	detached *detachedCursor
+	// values reads the records of stubs for tableCursor. It has no iterator before the first one.
+	values pinnedIterator
 
 	// The first step positions the cursors.
 	isStarted       bool
@@ -218,10 +251,10 @@ func (v *View) Close() error {
 		v.detached.close()
 		v.detached = nil
 	}
-	return v.pinnedIterator.Close()
+	return cmp.Or(v.values.Close(), v.pinnedIterator.Close())
 }
 
-// Reverse makes the walk descend. It precedes the first step.
+// Reverse makes the walk descend. It precedes the first step. The range must have no idempotency records.
 func (v *View) Reverse() { v.order, v.tableCursor.isReverse = descending, true }
 
 // Walk visits the records that are live at shardTime, until visit returns false.
@@ -238,6 +271,12 @@ func (v *View) Walk(shardTime shardtime.Time, visit func(key, record []byte) boo
 // At that bound it returns the last key that it has passed, and the next step
 // continues after that key. Otherwise lastKey is nil, and the walk has ended.
 func (v *View) WalkStep(shardTime shardtime.Time, visit func(key, record []byte) bool) (lastKey []byte, err error) {
+	// Only a detached cursor merges the runs.
+	if v.iterator != nil && !v.isStarted && mayIncludeRuns(v.lower, v.upper) && !v.runSets.getRunSet(v.engine.findShard(v.lower)).isEmpty() {
+		if err := v.Detach(); err != nil {
+			return nil, err
+		}
+	}
 	if err := v.beginCall(); err != nil {
 		return nil, err
 	}
@@ -286,7 +325,9 @@ func (v *View) WalkStep(shardTime shardtime.Time, visit func(key, record []byte)
 			return nil, nil
 		}
 		if _, isLive := getExpiry(key, value, &shardTime); isLive && !isStateKey(key) {
-			if !visit(key, value) {
+			if value, err = v.resolveLiveStub(key, value); err != nil {
+				return nil, v.engine.checkError(err)
+			} else if !visit(key, value) {
 				return nil, nil
 			}
 		} else if deadCount++; (deadCount >= maxStepDeadCount || order <= 0 && tables.getBlockBytes() > maxBlockBytes) &&
@@ -299,6 +340,23 @@ func (v *View) WalkStep(shardTime shardtime.Time, visit func(key, record []byte)
 		}
 	}
 	return lastKey, nil
+}
+
+// resolveLiveStub returns any other value unchanged. A detached cursor shows a stub only if no run has its record.
+func (v *View) resolveLiveStub(key, value []byte) (record []byte, err error) {
+	if _, isStub := decodeStub(value); !isStub {
+		return value, nil
+	} else if v.detached != nil {
+		return nil, errMissingValue
+	} else if v.values.iterator == nil {
+		if v.values, err = v.cloneUnbounded(); err != nil {
+			return nil, err
+		}
+	}
+	if record, err = v.values.resolveStub(v.engine.findShard(key), key, value); record == nil && err == nil {
+		err = errMissingValue
+	}
+	return record, err
 }
 
 func isStateKey(key []byte) bool {

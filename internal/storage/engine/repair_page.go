@@ -103,7 +103,7 @@ func addPageEntries(page *nodev1.RepairPage, view *View, tables *salvageMerger, 
 		key, value := ascending.findNextEntry(cursors)
 		isInTables := tables.key != nil && (key == nil || bytes.Compare(tables.key, key) < 0)
 		if isInTables {
-			key, value = tables.key, tables.value
+			key, value = tables.key, tables.getRecord()
 		} else if key == nil {
 			page.IsLast = true
 			return nil

@@ -16,7 +16,7 @@ import (
 
 // A damaged table in level 0 fails every compaction of its shard, and Pebble picks no other, so the
 // flushes of all shards would stop. If no repair has come by then, a salvage replaces the shard's
-// tables with their readable records, and stores the unreadable ranges as lost in the state key.
+// tables with their readable records, all under main keys, and stores the unreadable ranges as lost in the state key.
 
 // salvageShard replaces the whole span in one step, because an excise reads each table that it divides.
 // No compaction may run, because it would delete the files that the cursors read.
@@ -63,9 +63,10 @@ func (e *Engine) salvageShard(shard *shard) error {
 		return err
 	}
 	e.setLostRanges(span.Shard, lostRanges)
-	if err := e.replaceSpan(e.ctx, shard, &writer); err != nil {
+	if err := e.replaceSpan(e.ctx, shard, writer.paths, runSet{}); err != nil {
 		return err
 	}
+	writer.paths = nil
 	if !isStateLost {
 		e.setExpiryState(shard, stored.histogram, stored.applied)
 	}
@@ -105,7 +106,7 @@ func (e *Engine) copyReadableRecords(writer *tableWriter, span keyspace.Span, sh
 	}
 	defer merger.closeTables()
 	for merger.key != nil {
-		if _, isLive := getExpiry(merger.key, merger.value, shardTime); isLive && !merger.isHidden {
+		if _, isLive := getExpiry(merger.key, merger.getRecord(), shardTime); isLive && !merger.isHidden {
 			if err := writer.addEntry(merger.key, merger.value); err != nil {
 				return nil, err
 			}

@@ -139,10 +139,7 @@ func (c *salvageCursor) skipDamage(cause error) error {
 		}
 	}
 	c.unreadKey = slices.Concat(skipped.last, []byte{0})
-	// An index has shortened keys. No record lies between such a key and its padded form.
-	for _, bound := range []*[]byte{&skipped.first, &skipped.last} {
-		*bound = slices.Concat(*bound, make([]byte, max(keyspace.PrefixSize-len(*bound), 0)))
-	}
+	skipped.keyRange = keyRange{padKey(skipped.first), padKey(skipped.last)}
 	if bytes.Compare(skipped.last, c.span.End) > 0 {
 		skipped.last = c.span.End
 	}
@@ -153,6 +150,11 @@ func (c *salvageCursor) skipDamage(cause error) error {
 		c.unreadable = append(c.unreadable, skipped)
 	}
 	return nil
+}
+
+// padKey makes a shortened key of an index an engine key. No record lies between the two.
+func padKey(key []byte) []byte {
+	return slices.Concat(key, make([]byte, max(keyspace.PrefixSize-len(key), 0)))
 }
 
 // describeDamage returns the end of the damaged block and the table's filter. Each is nil if it is unreadable.

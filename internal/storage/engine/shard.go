@@ -48,12 +48,17 @@ type shard struct {
 	// unmergedBytes counts what flushes have written since the last rewrite or installation, or since Open.
 	unmergedBytes atomic.Uint64
 
+	// hiddenValueBytes estimates the values in runs that have lost their stubs since Open.
+	hiddenValueBytes atomic.Uint64
+
 	// lock serializes the flushes, installations and rewrite chunks of the
 	// span, and guards the fields below.
 	lock chan struct{}
 	// histogram is the one in the state key, less the bytes discarded since. It
 	// is nil until that is read.
 	histogram *expiryHistogram
+	// hasMainResults is set from a search that has found an idempotency record under a main key, until the tables are replaced.
+	hasMainResults bool
 	// isIdle lowers the threshold of the next check for a rewrite.
 	isIdle bool
 	// rewrite is the rewrite in progress, if any.
@@ -136,6 +141,7 @@ func (e *Engine) setExpiryState(shard *shard, histogram *expiryHistogram, state 
 	if histogram.expiredBytes >= e.getMinRewriteGain() {
 		e.scheduler.addExpiryCandidate(shard)
 	}
+	e.addRunCandidate(shard)
 }
 
 // readState returns a nil state and an empty histogram for a shard that was never stored.

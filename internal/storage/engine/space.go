@@ -24,6 +24,7 @@ func (e *Engine) SetShortOfSpace(isShort bool) {
 	if wasShort := e.isShortOfSpace.Swap(isShort); isShort && !wasShort {
 		for _, shard := range *e.shards.Load() {
 			e.scheduler.addExpiryCandidate(shard)
+			e.addRunCandidate(shard)
 		}
 	}
 }
@@ -49,7 +50,7 @@ func (e *Engine) handleCompactionError(err error) {
 }
 
 // ForbidGrowth makes the installation fail with ErrNoSpace if it would take more space than the span has now.
-// It may then use all free space.
+// It may then use all free space. It precedes the first Add, and keeps all records under main keys, where they take the least.
 func (i *Installer) ForbidGrowth() error {
 	e := i.writer.engine
 	if err := e.beginCall(); err != nil {
@@ -57,7 +58,7 @@ func (i *Installer) ForbidGrowth() error {
 	}
 	defer e.calls.Done()
 	storedBytes, err := e.db.EstimateDiskUsage(i.span.StateKey, i.span.End)
-	i.maxSize = storedBytes + maxReplacementGrowth
+	i.maxSize, i.router = storedBytes+maxReplacementGrowth, recordRouter{}
 	return err
 }
 
@@ -69,7 +70,7 @@ func (i *Installer) CheckSize() error {
 	if i.maxSize == 0 && i.spaceCheck == nil {
 		return nil
 	}
-	return cmp.Or(i.writer.finishTable(), i.checkSpace())
+	return cmp.Or(i.finishTables(), i.checkSpace())
 }
 
 // checkSpace counts the finished tables.

@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"cmp"
+
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/dorellpay/onelog/internal/wakeup"
@@ -18,13 +20,19 @@ type Stats struct {
 	// Flush that waited for level 0.
 	FlushCount, FlushStallCount uint64
 	// Bytes written, by cause. WALBytes is Pebble's own count, and is always 0.
-	FlushBytes, CompactionBytes, ExpiryBytes, SnapshotBytes, ManifestBytes, WALBytes uint64
+	FlushBytes, CompactionBytes, ExpiryBytes, RunMergeBytes, SnapshotBytes, ManifestBytes, WALBytes uint64
 	// ReusedBytes is the part of those bytes that has overwritten obsolete tables.
 	ReusedBytes uint64
 	// RewriteBacklog is the number of shards that wait for an expiry check or rewrite.
 	RewriteBacklog uint64
 	// FilterBytes is the memory of the key filters.
 	FilterBytes uint64
+	// RunBacklog is the number of shards whose runs wait for a check or a task.
+	RunCount, RunBacklog uint64
+	// RunFilterBytes is the memory of the runs' filters, and WideRunFilterBytes what they would take with enough budget.
+	RunFilterBytes, WideRunFilterBytes uint64
+	// ResultReadCount counts the searches of a run, or of the main tables, for an idempotency record.
+	ResultReadCount uint64
 	// The cache figures are those of the last flush or compaction.
 	CacheBytes, CacheHitCount, CacheMissCount uint64
 	// MaintenanceProblem is the error of a failed compaction or rewrite, until the retries have succeeded.
@@ -35,10 +43,12 @@ type Stats struct {
 func (e *Engine) GetStats() Stats {
 	e.mutex.Lock()
 	stats := e.stats
+	stats.MaintenanceProblem = cmp.Or(stats.MaintenanceProblem, e.runProblem)
 	e.mutex.Unlock()
 	stats.ObsoleteBytes += e.fs.retained.getObsoleteSize()
+	stats.RunBacklog, stats.ResultReadCount = uint64(e.runCandidates.countShards()), e.resultReadCount.Load()
 	stats.ReusedBytes = e.fs.pool.getReusedBytes()
-	stats.RewriteBacklog, stats.FilterBytes = uint64(e.scheduler.countExpiryCandidates()), uint64(e.getFilterBytes())
+	stats.RewriteBacklog, stats.FilterBytes = uint64(e.scheduler.expiryCandidates.countShards()), uint64(e.getFilterBytes())
 	return stats
 }
 

@@ -48,6 +48,10 @@ type Tuning struct {
 	RewriteChunkSize int
 	// MinMissCount is the least number of failed lookups that builds a key filter.
 	MinMissCount int64
+	// RunFanIn is the number of runs of idempotency records that one merge takes.
+	RunFanIn int
+	// A run takes a data record with a TTL from MinSeparatedSize bytes on, if its flush has MinValueRunSize bytes of such records.
+	MinSeparatedSize, MinValueRunSize int
 	// MaxCreatedTableCount replaces maxCreatedTableCount, unless it is 0.
 	MaxCreatedTableCount int
 }
@@ -64,6 +68,9 @@ func GetDefaultTuning() Tuning {
 		MinExpiredBytes:  2 << 20,
 		RewriteChunkSize: 16 << 20,
 		MinMissCount:     256,
+		RunFanIn:         12,
+		MinSeparatedSize: 256,
+		MinValueRunSize:  64 << 10,
 	}
 }
 
@@ -116,7 +123,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 	options.Experimental.CompactionDebtConcurrency = math.MaxUint64
 	options.Experimental.CompactionGarbageFractionForMaxConcurrency = func() float64 { return 0 }
 	options.Experimental.ReadSamplingMultiplier = -1
-	options.Experimental.SpanPolicyFunc = e.findShardEnd
+	options.Experimental.SpanPolicyFunc = e.findTableEnd
 	options.EnsureDefaults()
 	return options
 }
@@ -130,11 +137,13 @@ func newComparer() *pebble.Comparer {
 	return &comparer
 }
 
-// findShardEnd ends each compaction output at a shard boundary, so that the
-// compaction, rewrite or removal of one shard does not involve its neighbors.
-func (e *Engine) findShardEnd(key []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
-	if shards, index := e.searchShards(key); index < len(shards) {
-		end = shards[index].span.End
+// findTableEnd ends each compaction output with the main keys of its shard, or with its run, so
+// that the compaction, rewrite or removal of one of them does not involve its neighbors.
+func (e *Engine) findTableEnd(key []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	if isRunKey(key) {
+		end = getRunEnd(key)
+	} else if shards, index := e.searchShards(key); index < len(shards) {
+		end = getRunsStart(shards[index].span)
 	}
 	return pebble.SpanPolicy{}, end, nil
 }

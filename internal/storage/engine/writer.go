@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -22,9 +23,11 @@ type tableWriter struct {
 	logIndex uint64
 	// tableSize is the size at which addEntry starts a new table. 0: never.
 	tableSize uint64
-	writer    *sstable.Writer
-	paths     []string
-	size      uint64 // Of the finished tables.
+	// isRun omits Pebble's filter, because a run has its own.
+	isRun  bool
+	writer *sstable.Writer
+	paths  []string
+	size   uint64 // Of the finished tables.
 }
 
 // addEntry adds a key that is above all others in the current table. An empty
@@ -82,6 +85,9 @@ func (w *tableWriter) createTable() error {
 	w.paths = append(w.paths, path)
 	options := e.pebbleOptions.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
 	options.DisableValueBlocks = true
+	if w.isRun {
+		options.FilterPolicy = pebble.NoFilterPolicy
+	}
 	options.BlockPropertyCollectors = []func() sstable.BlockPropertyCollector{
 		func() sstable.BlockPropertyCollector { return logIndexCollector{&w.logIndex} },
 	}

@@ -1,0 +1,112 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/keyspace"
+)
+
+// purgePollInterval is the time between two searches for the obsolete files that a purge awaits.
+const purgePollInterval = 100 * time.Millisecond
+
+var errUnknownTime = errors.New("the shard is not loaded, or its flush is being retried")
+
+// Purge returns once no file has a version of a record of span that was deleted, expired or overwritten at the flushed index.
+// It copies the whole shard at the pace of maintenance, and then waits for the views and readers that keep obsolete tables.
+// It fails with ErrDamaged for a damaged shard. After an error or a restart the caller repeats it.
+func (e *Engine) Purge(ctx context.Context, span keyspace.Span) error {
+	if err := e.beginCall(); err != nil {
+		return err
+	}
+	defer e.calls.Done()
+	owner := e.registerShard(span)
+	for _, step := range []func(context.Context, *shard) error{e.purgeMainKeys, e.purgeRuns, e.waitForObsoleteFiles} {
+		if err := step(ctx, owner); err != nil {
+			return fmt.Errorf("purge shard %d: %w", span.Shard, e.checkError(err))
+		}
+	}
+	return nil
+}
+
+// purgeMainKeys starts a rewrite and continues it. Maintenance or another purge may do the same, under the shard's lock.
+func (e *Engine) purgeMainKeys(ctx context.Context, owner *shard) error {
+	for isFirst, hasMore := true, true; hasMore; isFirst = false {
+		if err := e.acquireLock(ctx, owner.lock); err != nil {
+			return err
+		}
+		startTime := time.Now()
+		var err error
+		switch {
+		case e.isDamaged(owner):
+			err = ErrDamaged
+		case owner.histogram == nil:
+			err = errUnknownTime
+		case isFirst:
+			owner.startRewrite()
+		case owner.rewrite != nil:
+			err = e.rewriteChunk(owner)
+		}
+		hasMore = owner.rewrite != nil
+		if owner.unlock(); err != nil {
+			return err
+		}
+		e.pauseMaintenance(startTime)
+	}
+	return nil
+}
+
+func (e *Engine) purgeRuns(ctx context.Context, owner *shard) error {
+	if err := e.acquireLock(ctx, e.runLock); err != nil {
+		return err
+	}
+	defer func() { <-e.runLock }()
+	set, shardTime, err := e.captureRuns(ctx, owner)
+	if err == nil {
+		err = e.loadSummaries(owner)
+	}
+	if err != nil {
+		return err
+	} else if shardTime == nil {
+		return errUnknownTime
+	}
+	return e.rewriteRuns(ctx, owner, set.listRuns(), shardTime)
+}
+
+// waitForObsoleteFiles returns once each table file that is not live now has been deleted, has been reused, or has become live.
+func (e *Engine) waitForObsoleteFiles(ctx context.Context, owner *shard) error {
+	var awaited []string
+	for isFirst := true; ; isFirst = false {
+		names, err := e.options.FS.List(e.options.Directory)
+		if err != nil {
+			return err
+		}
+		liveNames, err := e.listLiveFiles()
+		if err != nil {
+			return err
+		} else if isFirst {
+			awaited = slices.Clone(names)
+		}
+		slices.Sort(names)
+		awaited = slices.DeleteFunc(awaited, func(name string) bool {
+			_, exists := slices.BinarySearch(names, name)
+			return !isTable(name) || !exists || liveNames[name]
+		})
+		if len(awaited) == 0 {
+			break
+		}
+		e.trimPool(0)
+		if err := clock.Sleep(ctx, purgePollInterval); err != nil {
+			return err
+		}
+	}
+	// A salvage keeps the damaged tables.
+	if e.isDamaged(owner) {
+		return ErrDamaged
+	}
+	return errors.Join(e.fs.syncParent(e.getDamagePath()), e.fs.getFailure())
+}

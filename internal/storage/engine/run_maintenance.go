@@ -1,0 +1,271 @@
+package engine
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/priority"
+	"github.com/dorellpay/onelog/internal/shardtime"
+	"github.com/dorellpay/onelog/internal/wakeup"
+)
+
+const (
+	// valueFanInFactor multiplies Tuning.RunFanIn for the runs of large values. Those cost more to copy, and no lookup of an absent key tests them.
+	valueFanInFactor = 5
+	// The runs of a shard's values are rewritten once 1/hiddenValueDivisor of their bytes has been overwritten or deleted.
+	hiddenValueDivisor = 3
+)
+
+// hasExpired reports whether the run can be dropped at now.
+func (s *runSummary) hasExpired(now uint64) bool { return s.lastExpiry <= now }
+
+// isYoung reports whether at most a third of the run's lifetime has passed. An older run is not worth a merge, which
+// would also keep its records for as long as those of the newest input.
+func (s *runSummary) isYoung(now uint64) bool {
+	return s.lastExpiry > now && (s.lastExpiry-now)/2 >= now-min(s.startTime, now)
+}
+
+// isHalfExpired reports whether half of the run has expired, and the rest has more than a quarter of its lifetime left.
+func (s *runSummary) isHalfExpired(now uint64) bool {
+	return s.medianExpiry <= now && s.lastExpiry > now && s.lastExpiry-now > (s.lastExpiry-min(s.startTime, now))/4
+}
+
+// getTier returns a number that rises by one when fanIn runs of equal size are merged.
+func (s *runSummary) getTier(fanIn int) (tier int) {
+	for count := s.keyCount; count >= uint64(fanIn); count /= uint64(fanIn) {
+		tier++
+	}
+	return tier
+}
+
+// runTask replaces inputs, which have one kind, with a run of their live records.
+type runTask struct {
+	inputs []*run
+	// shardTime was the flushed time when all inputs existed, so it applies to their records even after a rewind.
+	shardTime *shardtime.Time
+	// backlog is the number of inputs beyond fanIn, in parts of fanIn. The pauses end at 1.
+	backlog float64
+	// dropsOldVersions also leaves out the idempotency records of which another run has a newer version.
+	dropsOldVersions bool
+}
+
+// planRunTask returns the most urgent task for runs of one kind at shardTime. It has no inputs if none is due.
+func (e *Engine) planRunTask(runs []*run, shardTime *shardtime.Time) runTask {
+	var expired, halfExpired []*run
+	tiers := map[int][]*run{}
+	fanIn := e.tuning.RunFanIn
+	if len(runs) > 0 && runs[0].getKind() == keyspace.KindData {
+		fanIn *= valueFanInFactor
+	}
+	for _, member := range runs {
+		switch summary, now := member.summary.Load(), getRunTime(member.getKind(), shardTime); {
+		case summary == nil:
+		case summary.hasExpired(now):
+			expired = append(expired, member)
+		case summary.isHalfExpired(now) && summary.size >= 2*e.getMinRewriteGain() || summary.medianExpiry <= now && e.isShortOfSpace.Load():
+			halfExpired = []*run{member}
+		case summary.isYoung(now):
+			tiers[summary.getTier(fanIn)] = append(tiers[summary.getTier(fanIn)], member)
+		}
+	}
+	task := runTask{inputs: expired, shardTime: shardTime}
+	for tier := 0; task.inputs == nil && len(tiers) > 0; tier++ {
+		if inputs := tiers[tier]; len(inputs) >= fanIn {
+			task.inputs, task.backlog = inputs[:min(len(inputs), 2*fanIn)], float64(len(inputs)-fanIn)/float64(fanIn)
+		}
+		delete(tiers, tier)
+	}
+	if task.inputs == nil {
+		task.inputs = halfExpired
+	}
+	return task
+}
+
+// hasRunTask reports whether a flush at shardTime would make a task due.
+func (e *Engine) hasRunTask(owner *shard, shardTime *shardtime.Time) bool {
+	set := e.getRunSet(owner)
+	return e.planRunTask(set.results, shardTime).inputs != nil || e.planRunTask(set.values, shardTime).inputs != nil
+}
+
+func (e *Engine) addRunCandidate(owner *shard) {
+	if !e.getRunSet(owner).isEmpty() {
+		e.runCandidates.addShard(owner)
+	}
+	// A shard that has lost its runs frees the memory of their filters.
+	wakeup.Signal(e.runWakeup)
+}
+
+// runRunMaintenance loads, merges and drops runs until the engine stops.
+func (e *Engine) runRunMaintenance() {
+	priority.LowerPermanently()
+	for retryDelay := time.Duration(0); e.ctx.Err() == nil; {
+		err := e.maintainCandidates()
+		if err == nil {
+			e.setRunProblem("")
+			retryDelay = 0
+			select {
+			case <-e.runWakeup:
+			case <-e.ctx.Done():
+			}
+		} else if e.ctx.Err() == nil {
+			e.options.Logger.Warn("the maintenance of runs failed and will be retried", "error", err)
+			e.setRunProblem(err.Error())
+			retryDelay = min(max(2*retryDelay, maintenanceRetryDelay), maxMaintenanceRetryDelay)
+			_ = clock.Sleep(e.ctx, retryDelay)
+		}
+	}
+}
+
+func (e *Engine) setRunProblem(problem string) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.runProblem = problem
+}
+
+// maintainCandidates handles each candidate once. One that fails, or may have another task, is a candidate again.
+// The filters come first, because lookups read the tables without them.
+func (e *Engine) maintainCandidates() (err error) {
+	candidates := e.runCandidates.takeShards()
+	for _, owner := range candidates {
+		err = cmp.Or(err, e.checkCandidate(owner, e.loadSummaries(owner)))
+	}
+	err = cmp.Or(e.fitFilters(), err)
+	for _, owner := range candidates {
+		err = cmp.Or(e.checkCandidate(owner, e.maintainRuns(owner)), err)
+		e.runCandidates.finishShard()
+	}
+	return err
+}
+
+// checkCandidate returns nil for damage, after which the repair makes the shard a candidate.
+func (e *Engine) checkCandidate(owner *shard, err error) error {
+	if err = e.checkError(err); err == nil || errors.Is(err, ErrDamaged) {
+		return nil
+	}
+	e.runCandidates.addShard(owner)
+	return fmt.Errorf("shard %d: %w", owner.span.Shard, err)
+}
+
+func (e *Engine) loadSummaries(owner *shard) error {
+	for _, member := range e.getRunSet(owner).listRuns() {
+		if member.summary.Load() == nil && e.hasDamagedTable(owner) {
+			return nil
+		} else if err := e.loadSummary(member); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// captureRuns returns the set and the flushed time of a shard, which match. The time is nil if it is unknown.
+func (e *Engine) captureRuns(ctx context.Context, owner *shard) (runSet, *shardtime.Time, error) {
+	if err := e.acquireLock(ctx, owner.lock); err != nil {
+		return runSet{}, nil, err
+	}
+	defer owner.unlock()
+	err := e.searchMainResults(owner)
+	return e.getRunSet(owner), owner.flushedTime.Load(), err
+}
+
+// searchMainResults sets lacksMainResults of a locked shard with runs of idempotency records, if that has become true.
+func (e *Engine) searchMainResults(owner *shard) error {
+	set := e.getRunSet(owner)
+	if set.lacksMainResults || len(set.results) == 0 || owner.hasMainResults || e.isDamaged(owner) {
+		return nil
+	}
+	pinned, err := e.pinTables(&pebble.IterOptions{LowerBound: owner.span.Start, UpperBound: getRunsStart(owner.span)})
+	if err != nil {
+		return err
+	}
+	// Each seek goes to the next key at which such a record can be.
+	for target := owner.span.Start; pinned.iterator.SeekGE(target); {
+		key := pinned.iterator.Key()
+		if owner.hasMainResults = keyspace.GetKind(key) == keyspace.KindIdempotency; owner.hasMainResults {
+			break
+		}
+		target = append(bytes.Clone(key[:keyspace.PrefixSize-1]), byte(keyspace.KindIdempotency))
+		if keyspace.GetKind(key) > keyspace.KindIdempotency {
+			target[keyspace.PrefixSize-1] = byte(keyspace.KindRun)
+		}
+	}
+	if err := pinned.Close(); err != nil {
+		return err
+	}
+	set.lacksMainResults = !owner.hasMainResults
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.publishRunSets(runSets{getLastSlot(owner.span): set})
+	return nil
+}
+
+func (e *Engine) isDamaged(owner *shard) bool {
+	return e.hasDamagedTable(owner) || e.getLostRanges(owner.span.Shard) != nil
+}
+
+// maintainRuns does at most one task per kind.
+func (e *Engine) maintainRuns(owner *shard) error {
+	if err := e.acquireLock(e.ctx, e.runLock); err != nil {
+		return err
+	}
+	defer func() { <-e.runLock }()
+	set, shardTime, err := e.captureRuns(e.ctx, owner)
+	if err != nil || shardTime == nil {
+		return err
+	}
+	for _, runs := range [][]*run{set.results, set.values} {
+		task := e.planRunTask(runs, shardTime)
+		if task.inputs == nil || e.hasDamagedTable(owner) && !task.hasExpired() {
+			continue
+		}
+		if err := e.replaceRuns(e.ctx, owner, task); err != nil {
+			return err
+		}
+		e.addRunCandidate(owner)
+	}
+	return e.reclaimHiddenValues(owner)
+}
+
+func sumRunSizes(runs []*run) (size uint64) {
+	for _, member := range runs {
+		if summary := member.summary.Load(); summary != nil {
+			size += summary.size
+		}
+	}
+	return size
+}
+
+// reclaimHiddenValues rewrites all runs of values if enough of them is estimated to lack a stub.
+func (e *Engine) reclaimHiddenValues(owner *shard) error {
+	set, shardTime, err := e.captureRuns(e.ctx, owner)
+	hiddenBytes, minBytes := owner.hiddenValueBytes.Load(), e.getMinRewriteGain()
+	if !e.isShortOfSpace.Load() {
+		minBytes = max(minBytes, sumRunSizes(set.values)/hiddenValueDivisor)
+	}
+	if err != nil || shardTime == nil || hiddenBytes < minBytes || e.hasDamagedTable(owner) {
+		return err
+	}
+	if err := e.rewriteRuns(e.ctx, owner, set.values, shardTime); err != nil {
+		return err
+	}
+	owner.hiddenValueBytes.Store(0)
+	return nil
+}
+
+// rewriteRuns leaves only the newest versions of live records in each of runs. It requires e.runLock.
+func (e *Engine) rewriteRuns(ctx context.Context, owner *shard, runs []*run, shardTime *shardtime.Time) error {
+	defer e.addRunCandidate(owner)
+	for _, member := range runs {
+		if err := e.replaceRuns(ctx, owner, runTask{inputs: []*run{member}, shardTime: shardTime, dropsOldVersions: true}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
