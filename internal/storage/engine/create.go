@@ -38,7 +38,7 @@ func (e *Engine) CreateShards(ctx context.Context, shards []EmptyShard) error {
 	maxTableCount := cmp.Or(e.tuning.MaxCreatedTableCount, maxCreatedTableCount)
 	shardsPerTable := (len(shards) + maxTableCount - 1) / maxTableCount
 	for index, created := range slices.SortedFunc(slices.Values(shards), compareKeys) {
-		err := writer.addState(created.Span, storedState{applied: created.State, histogram: newExpiryHistogram()})
+		err := writer.addState(created.Span, storedState{applied: created.State, histogram: newExpiryHistogram(), lacksMainResults: e.allowsRuns(runSet{})})
 		if count := index + 1; err == nil && (count%shardsPerTable == 0 || count == len(shards)) {
 			err = writer.finishTable()
 		}

@@ -128,8 +128,8 @@ func (e *Engine) IngestFlushes(ctx context.Context, flushes []*StagedFlush) erro
 	for _, staged := range flushes {
 		shardPaths, shardSize := staged.listPaths()
 		paths, size = append(paths, shardPaths...), size+shardSize
-		if len(staged.router.runs) > 0 || staged.router.hasMainResults {
-			runChanges[getLastSlot(staged.shard.span)] = staged.router.extendRunSet(e.getRunSet(staged.shard))
+		if len(staged.router.runs) > 0 {
+			runChanges[getLastSlot(staged.shard.span)] = e.getRunSet(staged.shard).replaceRuns(nil, staged.router.runs...)
 		}
 	}
 	if err := e.ingestTables(ctx, paths, pebble.KeyRange{}, runChanges); err != nil {
@@ -166,7 +166,10 @@ func (e *Engine) writeMemtable(staged *StagedFlush, shardTime *shardtime.Time) e
 	}
 	staged.hiddenValueBytes = e.estimateHiddenValueBytes(shard, *cursor, shardTime)
 	usesOperands := shard.chooseOperands(discardableCount)
-	stored := storedState{applied: request.State, histogram: staged.histogram, lostRanges: e.getLostRanges(request.Span.Shard)}
+	stored := storedState{
+		applied: request.State, histogram: staged.histogram, lostRanges: e.getLostRanges(request.Span.Shard),
+		lacksMainResults: e.getRunSet(shard).lacksMainResults,
+	}
 	if err := writer.addState(request.Span, stored); err != nil {
 		return err
 	}

@@ -112,7 +112,8 @@ func (i *Installer) commitTables(ctx context.Context, state *nodev1.AppliedState
 	staged := expiryHistogram{deadlines: i.deadlines.buckets, retentions: i.retentions.buckets, retentionLag: shardTime.RetentionLag}
 	histogram := staged.cloneAt(&shardTime)
 	writer.logIndex = state.Index
-	if err := writer.addStateTable(i.span, storedState{applied: state, histogram: histogram}); err != nil {
+	runs := runSet{lacksMainResults: i.router.results != nil}
+	if err := writer.addStateTable(i.span, storedState{applied: state, histogram: histogram, lacksMainResults: runs.lacksMainResults}); err != nil {
 		return err
 	}
 	if err := i.router.finishRuns(&shardTime, state.Index); err != nil {
@@ -124,7 +125,7 @@ func (i *Installer) commitTables(ctx context.Context, state *nodev1.AppliedState
 	}
 	defer shard.unlock()
 	paths, size := i.listPaths()
-	if err := e.replaceSpan(ctx, shard, paths, i.router.extendRunSet(runSet{lacksMainResults: true})); err != nil {
+	if err := e.replaceSpan(ctx, shard, paths, runs.replaceRuns(nil, i.router.runs...)); err != nil {
 		return err
 	}
 	i.markIngested()

@@ -127,18 +127,49 @@ type indexRange struct{ first, last uint64 }
 
 // readFlushedIndexRanges bounds the log indexes of the changes in each table that a flush has written, by file name.
 // Only such a table has logIndexProperty, the state key and records. It has the changes since the previous state key.
+// The table of a run has the property unless a merge has written it.
 func (e *Engine) readFlushedIndexRanges(span keyspace.Span, tables []pebble.SSTableInfo) map[string]indexRange {
-	tables = slices.DeleteFunc(tables, func(table pebble.SSTableInfo) bool { return !bytes.Equal(table.Smallest.UserKey, span.StateKey) })
-	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.LargestSeqNum, b.LargestSeqNum) })
-	ranges, firstIndex := map[string]indexRange{}, uint64(0)
+	var runTables, stateTables []pebble.SSTableInfo
 	for _, table := range tables {
+		if isRunKey(table.Smallest.UserKey) {
+			runTables = append(runTables, table)
+		} else if bytes.Equal(table.Smallest.UserKey, span.StateKey) {
+			stateTables = append(stateTables, table)
+		}
+	}
+	slices.SortFunc(stateTables, func(a, b pebble.SSTableInfo) int { return cmp.Compare(a.LargestSeqNum, b.LargestSeqNum) })
+	ranges, firstIndex := map[string]indexRange{}, uint64(0)
+	for _, table := range stateTables {
 		// An unreadable table only widens the range of the next one.
-		if reader, _, err := e.openTable(getFileName(table)); err == nil {
-			if lastIndex := getLogIndex(reader); lastIndex > 0 {
-				ranges[getFileName(table)], firstIndex = indexRange{min(firstIndex, lastIndex), lastIndex}, lastIndex+1
+		if lastIndex := e.readLogIndex(table); lastIndex > 0 {
+			ranges[getFileName(table)], firstIndex = indexRange{min(firstIndex, lastIndex), lastIndex}, lastIndex+1
+		}
+	}
+	for _, table := range runTables {
+		if lastIndex := e.readLogIndex(table); lastIndex > 0 {
+			ranges[getFileName(table)] = indexRange{last: lastIndex}
+		}
+	}
+	// Each index is that of a flush or an installation, so the run of a later flush has only later changes.
+	for _, table := range runTables {
+		if indexes, isFlush := ranges[getFileName(table)]; isFlush {
+			for _, other := range ranges {
+				if other.last < indexes.last {
+					indexes.first = max(indexes.first, other.last+1)
+				}
 			}
-			_ = reader.Close()
+			ranges[getFileName(table)] = indexes
 		}
 	}
 	return ranges
+}
+
+// readLogIndex returns the table's logIndexProperty, or 0 if it has none or is unreadable.
+func (e *Engine) readLogIndex(table pebble.SSTableInfo) uint64 {
+	reader, _, err := e.openTable(getFileName(table))
+	if err != nil {
+		return 0
+	}
+	defer reader.Close()
+	return getLogIndex(reader)
 }

@@ -31,7 +31,7 @@ import (
 //
 //  1. An idempotency record is never deleted, and each new version expires later than the previous one. So any runs may be
 //     merged in any order, a duplicate is harmless, and the removal of an expired version reveals only expired ones.
-//  2. A version in a run is newer than one under the main key: a shard with such a run writes no idempotency record there.
+//  2. A version in a run is newer than one under the main key: a shard with a run, or with lacksMainResults, writes no idempotency record there.
 //  3. A run is ingested in one step with the state key and the stubs of its flush.
 //  4. The runSet that a reader pins lists exactly the runs of the tables that it pins.
 type run struct {
@@ -98,7 +98,7 @@ func getRunTime(kind keyspace.Kind, shardTime *shardtime.Time) uint64 {
 type runSet struct {
 	// Both are ordered by ID.
 	results, values []*run
-	// lacksMainResults is set if no main key is known to be that of an idempotency record.
+	// lacksMainResults is set if it is known that no main key is that of an idempotency record. The state key stores it.
 	lacksMainResults bool
 }
 
@@ -135,6 +135,15 @@ func (e *Engine) publishRunSets(changes runSets) {
 		maps.Copy(next, changes)
 		e.runSets.Store(&next)
 	}
+}
+
+// markLackOfMainResults requires the shard's lock.
+func (e *Engine) markLackOfMainResults(owner *shard) {
+	set := e.getRunSet(owner)
+	set.lacksMainResults = true
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.publishRunSets(runSets{getLastSlot(owner.span): set})
 }
 
 // groupRunTables returns the ascending tables of each run among levels, and removes them from those.

@@ -176,6 +176,7 @@ func (e *Engine) captureRuns(ctx context.Context, owner *shard) (runSet, *shardt
 }
 
 // searchMainResults sets lacksMainResults of a locked shard with runs of idempotency records, if that has become true.
+// It is for a shard from before RunFormatVersion, or one that a salvage or ForbidGrowth has left without runs.
 func (e *Engine) searchMainResults(owner *shard) error {
 	set := e.getRunSet(owner)
 	if set.lacksMainResults || len(set.results) == 0 || owner.hasMainResults || e.isDamaged(owner) {
@@ -196,14 +197,10 @@ func (e *Engine) searchMainResults(owner *shard) error {
 			target[keyspace.PrefixSize-1] = byte(keyspace.KindRun)
 		}
 	}
-	if err := pinned.Close(); err != nil {
-		return err
+	if err = pinned.Close(); err == nil && !owner.hasMainResults {
+		e.markLackOfMainResults(owner)
 	}
-	set.lacksMainResults = !owner.hasMainResults
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.publishRunSets(runSets{getLastSlot(owner.span): set})
-	return nil
+	return err
 }
 
 func (e *Engine) isDamaged(owner *shard) bool {

@@ -122,17 +122,16 @@ type recordRouter struct {
 	// Each is nil if such records stay under their main keys.
 	results, values *runWriter
 	// tag is that of the new stubs.
-	tag            uint64
-	minValueSize   int
-	hasMainResults bool
-	entry, stub    []byte
+	tag          uint64
+	minValueSize int
+	entry, stub  []byte
 	// runs is set by finishRuns.
 	runs []*run
 }
 
 // allowsRuns reports whether a shard may get a new run.
 func (e *Engine) allowsRuns(set runSet) bool {
-	return !set.isEmpty() || e.options.AllowsRuns != nil && e.options.AllowsRuns()
+	return set.lacksMainResults || !set.isEmpty() || e.options.AllowsRuns != nil && e.options.AllowsRuns()
 }
 
 func (e *Engine) newRecordRouter(span keyspace.Span, tag uint64) recordRouter {
@@ -173,7 +172,6 @@ func (r *recordRouter) routeRecord(key, value []byte) (mainValue []byte, err err
 		r.entry = append(binary.AppendUvarint(r.entry[:0], r.tag), value...)
 		return encoded, r.values.addEntry(key, r.entry, expiresAt)
 	}
-	r.hasMainResults = r.hasMainResults || keyspace.GetKind(key) == keyspace.KindIdempotency
 	return value, nil
 }
 
@@ -188,12 +186,6 @@ func (r *recordRouter) finishRuns(shardTime *shardtime.Time, logIndex uint64) er
 		r.runs = append(r.runs, finished...)
 	}
 	return nil
-}
-
-// extendRunSet returns the shard's set after the ingestion.
-func (r *recordRouter) extendRunSet(previous runSet) runSet {
-	previous.lacksMainResults = previous.lacksMainResults && !r.hasMainResults
-	return previous.replaceRuns(nil, r.runs...)
 }
 
 // stagedTables is the tables of one shard in one ingestion.

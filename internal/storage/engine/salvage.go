@@ -50,6 +50,7 @@ func (e *Engine) salvageShard(shard *shard) error {
 		stored.lostRanges = append(stored.lostRanges, lost.keyRange)
 	}
 	lostRanges := stored.lostRanges
+	stored.lacksMainResults = false
 	if isStateLost {
 		if err := e.markStateLost(shard, &stored); err != nil {
 			return err

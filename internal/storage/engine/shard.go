@@ -88,6 +88,9 @@ func (e *Engine) LoadState(span keyspace.Span) (*nodev1.AppliedState, error) {
 	if err != nil {
 		return nil, err
 	}
+	if stored.lacksMainResults {
+		e.markLackOfMainResults(shard)
+	}
 	e.setExpiryState(shard, stored.histogram, stored.applied)
 	e.setPosition(span.Shard, stored.applied)
 	return stored.applied, nil
@@ -178,19 +181,28 @@ type storedState struct {
 	histogram  *expiryHistogram
 	applied    *nodev1.AppliedState
 	lostRanges []keyRange
+	// lacksMainResults is that of runSet. It needs RunFormatVersion.
+	lacksMainResults bool
 }
+
+// lacksMainResultsTag precedes any lost ranges. Like their tag, it starts no protobuf message.
+const lacksMainResultsTag = 1
 
 func encodeState(state storedState) ([]byte, error) {
 	message, err := state.applied.MarshalVT()
 	value := state.histogram.appendEncoding(binary.AppendUvarint(nil, uint64(state.shard)))
+	if state.lacksMainResults {
+		value = append(value, lacksMainResultsTag)
+	}
 	return append(appendLostRanges(value, state.lostRanges), message...), err
 }
 
 func decodeState(value []byte) (storedState, error) {
 	decoder := wire.NewDecoder(value)
 	state := storedState{shard: uint32(decoder.ReadUvarint()), histogram: decodeExpiryHistogram(&decoder), applied: &nodev1.AppliedState{}}
-	lostRanges, message, err := cutLostRanges(decoder.ReadRaw(decoder.Len()))
-	state.lostRanges = lostRanges
+	rest, lacksMainResults := bytes.CutPrefix(decoder.ReadRaw(decoder.Len()), []byte{lacksMainResultsTag})
+	lostRanges, message, err := cutLostRanges(rest)
+	state.lostRanges, state.lacksMainResults = lostRanges, lacksMainResults
 	if err := errors.Join(err, state.applied.UnmarshalVT(message), decoder.Err()); err != nil {
 		return storedState{}, fmt.Errorf("%w: decode state: %w", disk.ErrCorrupt, err)
 	}
