@@ -63,7 +63,10 @@ func TestIncrement_IgnoresATableReadThatAFlushHasOvertaken(t *testing.T) {
 		s.stopWorkload()
 		key := s.getKey(testedShard, "key")
 		putAndFlush := func(value string) {
-			s.applyRequest(newPut(key, value))
+			// A flush adds no record with a TTL to the record cache.
+			put := newPut(key, value)
+			put.Operations[0].TtlMs = uint64(time.Hour.Milliseconds())
+			s.applyRequest(put)
 			s.applyRequest(newPut(s.getKey(testedShard, "large"), string(make([]byte, s.options.memtableBudget))))
 			time.Sleep(200 * time.Millisecond)
 			require.Zero(s.t, findReplica(leader.requireStatus(), testedShard).UnflushedBytes)

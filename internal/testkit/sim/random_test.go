@@ -28,7 +28,7 @@ var fixedSeeds = []uint64{
 
 // coverageCounters name the mechanisms that the fixed seeds must exercise.
 var coverageCounters = []string{
-	flushCounter, snapshotCounter, "log_truncated_segments", "compaction_bytes", "expiry_bytes",
+	flushCounter, snapshotCounter, "log_truncated_segments", "compaction_bytes", "expiry_bytes", "run_merge_bytes",
 	"elections", "leadership_transfers", "membership_changes",
 }
 
@@ -56,6 +56,7 @@ func drawOptions(seed uint64, random *rand.Rand) options {
 		tuning := engine.GetDefaultTuning()
 		tuning.Level0Depth, tuning.TableSize, tuning.BlockSize, tuning.MinMissCount = 4, 32<<10, 1<<10, 1
 		tuning.ExpiredPercent, tuning.MinExpiredBytes, tuning.RewriteChunkSize = 5, 1, 16<<10
+		tuning.RunFanIn, tuning.MinSeparatedSize, tuning.MinValueRunSize = 2, 16, 1
 		options.engineTuning = tuning
 	}
 	return options
