@@ -40,10 +40,11 @@ type batchStore struct {
 	keepExpired   bool
 	level0Depth   int
 	hasWAL        bool
-	stateKeys     [shardCount][]byte
+	stateKeys     [nodeShardCount][]byte
 	// indexes has the last index of each shard in the batch.
-	indexes    map[int]uint64
-	writeCount int
+	indexes map[int]uint64
+	// batchIndex is the last index of the previous batch.
+	batchIndex uint64
 	sweptTime  uint64
 	buffer     []byte
 }
@@ -72,7 +73,8 @@ func openBatchStore(c config) (*batchStore, error) {
 		Compression:    func() *sstable.CompressionProfile { return c.tuning.Compression },
 	}
 	for level := range options.TargetFileSizes {
-		options.TargetFileSizes[level] = c.tuning.TableSize
+		// A table has keys of many shards, so it shrinks with the levels.
+		options.TargetFileSizes[level] = max(c.scaleSize(c.tuning.TableSize), 256<<10)
 	}
 	options.Experimental.L0CompactionConcurrency = c.tuning.Level0Depth + 2
 	options.Experimental.ReadSamplingMultiplier = -1
@@ -121,8 +123,7 @@ func (s *batchStore) applyWrite(write write, index, shardTime uint64) error {
 		s.buffer = appendIndexKey(s.buffer[:0], write.expiresAt, write.key)
 		err = errors.Join(err, s.batch.Set(s.buffer, nil, nil))
 	}
-	s.indexes[write.shard] = index
-	if s.writeCount++; err != nil || s.writeCount%batchSize != 0 {
+	if s.indexes[write.shard] = index; err != nil || index < s.batchIndex+batchSize {
 		return err
 	}
 	for shard, index := range s.indexes {
@@ -130,6 +131,7 @@ func (s *batchStore) applyWrite(write write, index, shardTime uint64) error {
 		err = errors.Join(err, s.batch.Set(s.stateKeys[shard], s.buffer, nil))
 	}
 	clear(s.indexes)
+	s.batchIndex = index
 	if shardTime >= s.sweptTime+sweepPeriodMs && !s.keepExpired {
 		err = errors.Join(err, s.sweepIndex(shardTime))
 	}
@@ -167,7 +169,7 @@ func (s *batchStore) isAnsweredInMemory(int, []byte) bool { return false }
 // getRecord uses the faster call for each case: Get stops at the newest
 // version, and an iterator can use the Bloom filters of the last level.
 func (s *batchStore) getRecord(key []byte) ([]byte, error) {
-	if !bytes.Contains(key, []byte("/token/")) {
+	if keyspace.GetKind(key) == keyspace.KindData && !bytes.Contains(key, []byte("/token/")) {
 		value, closer, err := s.db.Get(key)
 		if err != nil {
 			return nil, err

@@ -4,6 +4,7 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -14,6 +15,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
 )
 
 // store is one variant. Only getRecord and getCounters are called concurrently.
@@ -29,7 +32,7 @@ type store interface {
 	close() error
 }
 
-type counters struct{ wal, flush, compaction, expiry, manifest, tableBytes, level0Depth uint64 }
+type counters struct{ wal, flush, compaction, expiry, runMerge, manifest, tableBytes, level0Depth, runCount, filterBytes uint64 }
 
 // report has bytes and microseconds per replica write, unless a name says otherwise.
 type report struct {
@@ -38,9 +41,16 @@ type report struct {
 	Flush      float64 `json:"flush"`
 	Compaction float64 `json:"compaction"`
 	Expiry     float64 `json:"expiry"`
+	RunMerge   float64 `json:"run_merge"`
 	Manifest   float64 `json:"manifest"`
 	// Device is the kernel's count of the process's output.
 	Device float64 `json:"device"`
+	// WithLog adds the bytes that a real node's log writes for the workload.
+	WithLog float64 `json:"with_log"`
+	// ReadsPerNewKey is the share of new idempotency keys whose lookup reaches the tables.
+	ReadsPerNewKey float64 `json:"table_reads_per_new_key"`
+	MaxFilterMB    float64 `json:"max_filter_mb"`
+	MeanRunCount   float64 `json:"mean_run_count"`
 	// WriteCPU excludes the lookup threads, and includes the workload generator.
 	WriteCPU        float64 `json:"write_cpu_us"`
 	LookupsPerWrite float64 `json:"lookups_per_write"`
@@ -92,10 +102,13 @@ func (d *driver) runWrites(writeCount uint64) (*report, error) {
 	before, startTime := d.store.getCounters(), time.Now()
 	cpuBefore, outputBefore := getUsage(unix.RUSAGE_SELF)
 	var batch []lookup
-	var lookupCount, executedCount uint64
+	var lookupCount, executedCount, resultLookupCount uint64
 	addLookup := func(write write) {
 		if d.store.isAnsweredInMemory(write.shard, write.key) {
 			return
+		}
+		if keyspace.GetKind(write.key) == keyspace.KindIdempotency {
+			resultLookupCount++
 		}
 		if lookupCount++; d.lookupSampling == 0 || lookupCount%d.lookupSampling != 0 {
 			return
@@ -115,7 +128,7 @@ func (d *driver) runWrites(writeCount uint64) (*report, error) {
 			if err := d.applyNextWrite(addLookup); err != nil {
 				return err
 			}
-			for i%4096 == 0 && d.store.isBehind() {
+			for i%512 == 0 && d.store.isBehind() {
 				time.Sleep(time.Millisecond)
 			}
 			if i*sampleCount/writeCount != (i+1)*sampleCount/writeCount {
@@ -123,6 +136,8 @@ func (d *driver) runWrites(writeCount uint64) (*report, error) {
 				fmt.Fprintf(os.Stderr, "writes=%d %+v\n", d.index, sample)
 				result.MeanTableMB += float64(sample.tableBytes) / 1e6 / sampleCount
 				result.MaxTableMB = max(result.MaxTableMB, float64(sample.tableBytes)/1e6)
+				result.MaxFilterMB = max(result.MaxFilterMB, float64(sample.filterBytes)/1e6)
+				result.MeanRunCount += float64(sample.runCount) / sampleCount
 				result.MeanLevel0Depth += float64(sample.level0Depth) / sampleCount
 			}
 		}
@@ -137,6 +152,8 @@ func (d *driver) runWrites(writeCount uint64) (*report, error) {
 	result.WAL, result.Flush = getPerWrite(after.wal-before.wal), getPerWrite(after.flush-before.flush)
 	result.Compaction, result.Expiry = getPerWrite(after.compaction-before.compaction), getPerWrite(after.expiry-before.expiry)
 	result.Manifest, result.Device = getPerWrite(after.manifest-before.manifest), getPerWrite(outputAfter-outputBefore)
+	result.RunMerge, result.ReadsPerNewKey = getPerWrite(after.runMerge-before.runMerge), getPerWrite(resultLookupCount)
+	result.WithLog = result.Device + float64(d.workload.logBytes)
 	result.WriteCPU = getPerWrite(uint64(int64(cpuAfter-cpuBefore)-lookupCPU.Load()-evictionCPU.Load())) / 1000
 	result.LookupsPerWrite = getPerWrite(lookupCount)
 	if executedCount > 0 {
@@ -146,30 +163,33 @@ func (d *driver) runWrites(writeCount uint64) (*report, error) {
 	return result, nil
 }
 
-// applyNextWrite applies one write. A leader looks its key up first, and serves
-// one read for every four writes.
+// applyNextWrite applies one write. A leader looks its keys up first.
 func (d *driver) applyNextWrite(addLookup func(write)) error {
 	g := d.generator
 	d.index++
-	shardTime, version := startTimeMs+d.index*1000/writesPerSecond, d.accountCount+d.index/shardCount
-	if d.index%4 == 0 {
-		if account := g.drawAccount(); account%shardCount%replicaCount == 0 {
-			addLookup(g.makeBalance(account, version))
-		}
-	}
-	var next write
-	switch account := g.drawAccount(); d.index % 4 {
-	case 0:
-		next = g.makeHold(account, version)
-	case 1:
-		next = g.makeToken(account, version, shardTime)
-	default:
-		next = g.makeBalance(account, version)
-	}
-	if next.shard%replicaCount == 0 {
+	shardTime, version := startTimeMs+uint64(float64(d.index)*1000/d.getWriteRate()), d.accountCount+d.index/d.shardCount
+	account := g.drawAccount()
+	applyRecord := func(next write) error {
 		addLookup(next)
+		return d.store.applyWrite(next, d.index, shardTime)
 	}
-	return d.store.applyWrite(next, d.index, shardTime)
+	var err error
+	switch {
+	case d.workload.authorizes:
+		err = cmp.Or(applyRecord(g.makeBalance(account, version)), applyRecord(g.makeToken(account, version, shardTime)))
+	case d.index%4 == 0:
+		// One read accompanies four writes.
+		addLookup(g.makeBalance(g.drawAccount(), version))
+		err = applyRecord(g.makeHold(account, version))
+	case d.index%4 == 1:
+		err = applyRecord(g.makeToken(account, version, shardTime))
+	default:
+		err = applyRecord(g.makeBalance(account, version))
+	}
+	if err == nil && d.workload.isKeyed {
+		err = applyRecord(g.makeResult(account, version, shardTime))
+	}
+	return err
 }
 
 func (d *driver) runLookups(batches <-chan []lookup) error {

@@ -11,18 +11,23 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// ingestStore is the product's engine under one memtable per shard. It flushes
-// the largest memtables when 7/8 of the budget is in use.
+// ingestStore is the product's engine under one memtable per shard. As on a node, the shards
+// flush in turn as the log grows, and earlier when 7/8 of the memtable budget is in use.
 type ingestStore struct {
 	engine         *engine.Engine
 	level0Depth    uint64
 	budget, size   int
-	active, frozen [shardCount]*memtable.Table
+	active, frozen []*memtable.Table
+	// A turn comes after turnLength writes, and the last was that of turnShard at turnIndex.
+	turnLength, turnIndex uint64
+	turnShard             int
 	// flushResult is not nil while a flush runs.
 	flushResult chan error
 }
 
 func openIngestStore(c config) (*ingestStore, error) {
+	// A real node has time for the pauses.
+	c.tuning.SkipsPauses = true
 	if c.keepExpired {
 		c.tuning.ExpiredPercent = 10_000
 	}
@@ -31,6 +36,8 @@ func openIngestStore(c config) (*ingestStore, error) {
 		return nil, err
 	}
 	s := &ingestStore{engine: tables, level0Depth: uint64(c.tuning.Level0Depth), budget: int(c.memtableBudget)}
+	s.active, s.frozen = make([]*memtable.Table, c.shardCount), make([]*memtable.Table, c.shardCount)
+	s.turnLength = uint64(c.replayBudget*2/3/c.workload.logBytes) / c.shardCount
 	for shard := range s.active {
 		s.active[shard] = memtable.New()
 		if _, err := tables.LoadState(getSpan(shard)); err != nil {
@@ -45,32 +52,23 @@ func (s *ingestStore) applyWrite(write write, index, shardTime uint64) error {
 	s.size -= table.GetSize()
 	table.Put(write.key, write.record)
 	s.size += table.GetSize()
-	if s.size >= s.budget || len(s.flushResult) > 0 {
+	isDue := index >= s.turnIndex+s.turnLength
+	if isDue || s.size >= s.budget || len(s.flushResult) > 0 {
 		if err := s.finishFlush(); err != nil {
 			return err
 		}
 	}
-	if s.flushResult == nil && s.size >= s.budget/8*7 {
+	if s.flushResult == nil && (isDue || s.size >= s.budget/8*7) {
 		s.startFlush(&nodev1.AppliedState{Index: index, Term: 1, ShardTimeMs: shardTime})
 	}
 	return nil
 }
 
 func (s *ingestStore) startFlush(state *nodev1.AppliedState) {
-	var requests []engine.FlushRequest
-	for size := 0; size < s.budget/16; {
-		largest := 0
-		for shard, table := range s.active {
-			if table.GetSize() > s.active[largest].GetSize() {
-				largest = shard
-			}
-		}
-		table := s.active[largest]
-		s.active[largest], s.frozen[largest] = memtable.New(), table
-		requests = append(requests, engine.FlushRequest{Span: getSpan(largest), Table: table, State: state})
-		size += table.GetSize()
-	}
-	result := make(chan error, 1)
+	shard := (s.turnShard + 1) % len(s.active)
+	s.turnShard, s.turnIndex = shard, state.Index
+	s.active[shard], s.frozen[shard] = memtable.New(), s.active[shard]
+	requests, result := []engine.FlushRequest{{Span: getSpan(shard), Table: s.frozen[shard], State: state}}, make(chan error, 1)
 	s.flushResult = result
 	go func() { result <- s.engine.Flush(context.Background(), requests) }()
 }
@@ -92,7 +90,7 @@ func (s *ingestStore) finishFlush() error {
 
 func (s *ingestStore) isBehind() bool {
 	stats := s.engine.GetStats()
-	return stats.Level0Depth > s.level0Depth+1 || stats.RewriteBacklog > shardCount/8
+	return stats.Level0Depth > s.level0Depth+1 || max(stats.RewriteBacklog, stats.RunBacklog) > uint64(len(s.active)/8)
 }
 
 func (s *ingestStore) isAnsweredInMemory(shard int, key []byte) bool {
@@ -115,8 +113,9 @@ func (s *ingestStore) getRecord(key []byte) ([]byte, error) {
 func (s *ingestStore) getCounters() counters {
 	stats := s.engine.GetStats()
 	return counters{
-		stats.WALBytes, stats.FlushBytes, stats.CompactionBytes, stats.ExpiryBytes, stats.ManifestBytes,
-		stats.TableBytes, stats.Level0Depth,
+		wal: stats.WALBytes, flush: stats.FlushBytes, compaction: stats.CompactionBytes, expiry: stats.ExpiryBytes, runMerge: stats.RunMergeBytes,
+		manifest: stats.ManifestBytes, tableBytes: stats.TableBytes, level0Depth: stats.Level0Depth,
+		runCount: stats.RunCount, filterBytes: stats.FilterBytes + stats.RunFilterBytes,
 	}
 }
 

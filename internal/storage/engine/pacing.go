@@ -31,7 +31,7 @@ func (e *Engine) pauseMaintenance(startTime time.Time) {
 
 // pauseWork takes the full pause at a headroom of 1 or more, and none at 0 or less.
 func (e *Engine) pauseWork(startTime time.Time, headroom float64) {
-	if headroom <= 0 || e.isShortOfSpace.Load() {
+	if headroom <= 0 || e.isShortOfSpace.Load() || e.tuning.SkipsPauses {
 		return
 	}
 	scaleDuration := func(full time.Duration) time.Duration { return time.Duration(float64(full) * min(headroom, 1)) }

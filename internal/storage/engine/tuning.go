@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"runtime"
@@ -36,7 +37,9 @@ type Tuning struct {
 	// BaseLevelFactor is the size of the level below 0, in memtable budgets.
 	// Each compaction of level 0 copies that level, so it is about as small as level 0.
 	BaseLevelFactor int64
-	TableSize       int64
+	// BaseLevelSize, unless 0, replaces that product. It is for a benchmark of a part of a node.
+	BaseLevelSize int64
+	TableSize     int64
 	// BlockSize is the size of a data block, and half that of an index block.
 	BlockSize   int
 	Compression *sstable.CompressionProfile
@@ -52,6 +55,8 @@ type Tuning struct {
 	RunFanIn int
 	// A run takes a data record with a TTL from MinSeparatedSize bytes on, if its flush has MinValueRunSize bytes of such records.
 	MinSeparatedSize, MinValueRunSize int
+	// SkipsPauses runs maintenance at full speed, which delays the log's syncs. It is for benchmarks that compress time.
+	SkipsPauses bool
 	// MaxCreatedTableCount replaces maxCreatedTableCount, unless it is 0.
 	MaxCreatedTableCount int
 }
@@ -96,7 +101,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 		L0CompactionThreshold:      2 * e.tuning.Level0Depth,
 		L0CompactionFileThreshold:  math.MaxInt32,
 		L0StopWritesThreshold:      math.MaxInt32,
-		LBaseMaxBytes:              e.tuning.BaseLevelFactor * e.options.MemtableBudget,
+		LBaseMaxBytes:              cmp.Or(e.tuning.BaseLevelSize, e.tuning.BaseLevelFactor*e.options.MemtableBudget),
 		CompactionConcurrencyRange: func() (int, int) { return 1, maxCompactionCount },
 		Logger:                     pebbleLogger{e},
 		EventListener: &pebble.EventListener{

@@ -74,9 +74,6 @@ func (m *maintainer) continueFill(path string) (isComplete bool, err error) {
 			return false, errors.Join(err, s.directory.fs.Remove(path))
 		}
 	}
-	if m.zeros == nil {
-		m.zeros = disk.NewAlignedBuffer(int(min(size, zeroFillSize)))
-	}
 	for fill := m.fill; err == nil && fill.offset < size && min(fill.offset+zeroFillSize, size) <= m.getFillLimit(); {
 		// The last write sets the file's size.
 		if s.hasLargeFrames() && fill.offset+zeroFillSize < size {
@@ -84,7 +81,7 @@ func (m *maintainer) continueFill(path string) (isComplete bool, err error) {
 			continue
 		}
 		var count int
-		count, err = fill.file.WriteAt(m.zeros[:min(zeroFillSize, size-fill.offset)], fill.offset)
+		count, err = fill.file.WriteAt(m.getZeros(size-fill.offset), fill.offset)
 		fill.offset += int64(count)
 		s.addOverheadBytes(int64(count))
 	}
@@ -98,6 +95,14 @@ func (m *maintainer) continueFill(path string) (isComplete bool, err error) {
 		err, m.fill = m.fill.file.Close(), nil
 	}
 	return isComplete, err
+}
+
+// getZeros returns an aligned buffer of size zeros, or of zeroFillSize if that is less.
+func (m *maintainer) getZeros(size int64) []byte {
+	if size = min(size, zeroFillSize); int64(len(m.zeros)) < size {
+		m.zeros = disk.NewAlignedBuffer(int(size))
+	}
+	return m.zeros[:size]
 }
 
 // cancelFill deletes the incomplete file, if there is one.

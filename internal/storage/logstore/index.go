@@ -26,6 +26,8 @@ type segment struct {
 	// footer is set while the segment is full.
 	footer    *footer
 	isDropped bool
+	// isNewFile is set if this process has created the file for this segment.
+	isNewFile bool
 	// A placeholder exists only during recovery. It stands for all of one shard's
 	// sealed segments, and sequence is the newest of them.
 	isPlaceholder bool

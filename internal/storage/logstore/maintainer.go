@@ -31,6 +31,8 @@ type maintainer struct {
 	// See Store.SetFreeSpaceMargin and Store.LacksSpace.
 	marginBytes atomic.Int64
 	lacksSpace  atomic.Bool
+	// sealedSequence is the last segment that this process has sealed.
+	sealedSequence atomic.Uint64
 
 	// The last move that failed a checksum did so in this segment and shard.
 	damagedSegment *segment
@@ -153,7 +155,12 @@ func (m *maintainer) sealSegments() error {
 		copy(padded[len(padded)-len(encoded):], encoded)
 		size := alignToBlock(max(full.size, full.dataSize+int64(len(padded))))
 		f.setTableOffsets(size - int64(len(encoded)))
-		if err := writeDurably(full.file, padded, size-int64(len(padded))); err != nil {
+		footerOffset := size - int64(len(padded))
+		err := m.clearGap(full, footerOffset)
+		if err == nil {
+			err = writeDurably(full.file, padded, footerOffset)
+		}
+		if err != nil {
 			return fmt.Errorf("seal segment %d: %w", full.sequence, err)
 		}
 
@@ -167,6 +174,7 @@ func (m *maintainer) sealSegments() error {
 		s.counters.OverheadBytes += uint64(len(padded))
 		s.mutex.Unlock()
 		m.control.sealedSequence, m.isControlDirty = full.sequence, true
+		m.sealedSequence.Store(full.sequence)
 		if err := closeSegments([]*segment{full}); err != nil {
 			return err
 		}
@@ -204,13 +212,16 @@ func (m *maintainer) prepareSegment() (err error) {
 	s, sequence := m.store, m.lastPreparedSequence+1
 	next := &segment{sequence: sequence, salt: m.control.getSalt(sequence), size: s.options.SegmentSize}
 	path := s.directory.getPath(sequence, segmentSuffix)
+	s.mutex.Lock()
+	purgeSequence := s.purgeSequence
+	s.mutex.Unlock()
 	var old *segment
 	if len(m.dropped) > 0 {
 		err = m.cancelFill()
 	}
 	for len(m.dropped) > 0 && old == nil && err == nil {
 		old, m.dropped = m.dropped[0], m.dropped[1:]
-		if !s.isSuitableSize(old.size) {
+		if !s.isSuitableSize(old.size) || old.sequence <= purgeSequence {
 			old, err = nil, s.directory.fs.Remove(s.directory.getPath(old.sequence, segmentSuffix))
 		}
 	}
@@ -220,8 +231,7 @@ func (m *maintainer) prepareSegment() (err error) {
 			m.dropped = append(m.dropped, old)
 		}
 	} else if err == nil {
-		var isComplete bool
-		if isComplete, err = m.continueFill(path); !isComplete && err == nil {
+		if next.isNewFile, err = m.continueFill(path); !next.isNewFile && err == nil {
 			return nil
 		}
 	}

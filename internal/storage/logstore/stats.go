@@ -41,7 +41,7 @@ func (s *Store) GetStats() Stats {
 
 // GetFlushCandidates returns the shards with unflushed entries that are older
 // than 3/4 of the age limit or were moved aside, oldest first. While the
-// disk is nearly full, it returns every shard whose flush can free a segment.
+// disk is nearly full, it returns every shard whose flush can free a segment. It also returns those that Purge awaits.
 func (s *Store) GetFlushCandidates() []uint32 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -53,6 +53,9 @@ func (s *Store) GetFlushCandidates() []uint32 {
 	}
 	if s.maintainer.getSpaceError() != nil || s.LacksSpace() {
 		age = min(age, s.index.getActiveSegment().dataSize)
+	}
+	if purgeAge, isPurging := s.getPurgeAge(); isPurging {
+		age = min(age, purgeAge)
 	}
 	return s.index.findShardsOlderThan(age)
 }

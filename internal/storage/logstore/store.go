@@ -47,6 +47,9 @@ type Store struct {
 	// offset is the Offset of the current Position.
 	offset atomic.Uint64
 
+	// endedSequence is a segment that takes no further frame: see leaveSegment.
+	endedSequence atomic.Uint64
+
 	// mutex guards the fields below it. It is never held during I/O.
 	mutex sync.Mutex
 	index logIndex
@@ -61,6 +64,8 @@ type Store struct {
 	// currentShards have no replica that lags.
 	currentShards map[uint32]bool
 	readers       map[uint64]externalReader
+	// purgeSequence is the last segment that Purge has to delete.
+	purgeSequence uint64
 	// appendLimit bounds the headroom: see LimitAppends.
 	appendLimit int64
 

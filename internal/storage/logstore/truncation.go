@@ -112,7 +112,7 @@ func (m *maintainer) dropSegments() error {
 		m.lastSpareSequence = s.index.getActiveSegment().sequence + spareSegmentCount
 	}
 	for oldest := s.index.segments[0]; oldest != pinned && m.canDrop(oldest); oldest = s.index.segments[0] {
-		if shortfall <= 0 && oldest.logOffset >= minLogOffset && !m.isReusable(oldest) {
+		if shortfall <= 0 && oldest.logOffset >= minLogOffset && oldest.sequence > s.purgeSequence && !m.isReusable(oldest) {
 			break
 		}
 		for _, shard := range s.index.shards {

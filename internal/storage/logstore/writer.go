@@ -264,7 +264,7 @@ func (w *writer) publishFrame(frame []byte, records []record, duration time.Dura
 
 // hasRoomFor reports whether a frame belongs in the active segment.
 func (w *writer) hasRoomFor(frameSize, recordCount int) bool {
-	return w.active.dataSize == 0 || int64(frameSize) <= w.getSegmentRoom(recordCount)
+	return w.active.dataSize == 0 || int64(frameSize) <= w.getSegmentRoom(recordCount) && w.active.sequence != w.store.endedSequence.Load()
 }
 
 // getSegmentRoom returns the size of the whole blocks that a frame may take in the active segment.

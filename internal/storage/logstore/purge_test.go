@@ -1,0 +1,80 @@
+package logstore
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+)
+
+// countStoredEntries returns how many of patterns occur in a file of the log.
+func (h *harness) countStoredEntries(patterns [][]byte) (count int) {
+	var content []byte
+	for _, path := range h.listPaths("") {
+		data, err := disk.ReadBytes(h.disk.Clone().Mount(), path)
+		require.NoError(h.t, err)
+		content = append(content, data...)
+	}
+	for _, pattern := range patterns {
+		if bytes.Contains(content, pattern) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestPurge_RemovesEveryByteOfEarlierEntriesAndKeepsLaterOnes(t *testing.T) {
+	// The later segments decide which of the old files are still listed, are spares, or have been reused.
+	for laterCount := range 12 {
+		t.Run(fmt.Sprint(laterCount), func(t *testing.T) {
+			runWithHarness(t, func(t *testing.T, h *harness) {
+				const busyShard, idleShard = 1, 2
+				h.store.SetCurrent(busyShard, true)
+				h.append(idleShard, 0, 200)
+				h.writeSegments(busyShard, 12)
+				var patterns [][]byte
+				for _, shard := range h.getState().shards {
+					for _, entry := range shard.entries {
+						patterns = append(patterns, entry.Data[:32], entry.Data[len(entry.Data)-32:])
+					}
+				}
+				sequence, err := h.store.RollOver(context.Background())
+				require.NoError(t, err)
+				require.Positive(t, h.countStoredEntries(patterns))
+				for range laterCount {
+					// A segment that ends early leaves most of its file as it was.
+					h.append(busyShard, 0, 100)
+					h.flush(busyShard, 0)
+					_, err := h.store.RollOver(context.Background())
+					require.NoError(t, err)
+				}
+				h.append(busyShard, 0, 100)
+				h.commit()
+				h.restart(simdisk.PowerLoss)
+
+				result := make(chan error, 1)
+				go func() { result <- h.store.Purge(context.Background(), sequence) }()
+				time.Sleep(time.Minute)
+				synctest.Wait()
+				require.Empty(t, result, "the purge has ended before the flush")
+				require.Contains(t, h.store.GetFlushCandidates(), uint32(idleShard))
+				h.flush(idleShard, 0)
+				h.flush(busyShard, 0)
+				require.NoError(t, <-result)
+
+				lastIndex := h.getState().shards[busyShard].getLastIndex()
+				_, err = h.store.ReadEntries(busyShard, lastIndex, lastIndex+1, 0)
+				require.NoError(t, err)
+				h.restart(simdisk.PowerLoss)
+				require.Zero(t, h.countStoredEntries(patterns))
+			})
+		})
+	}
+}
