@@ -24,12 +24,13 @@ type scriptResult struct {
 	log                     *callbackLog
 }
 
-// runScript creates an engine, flushes, compacts, expires, installs, reopens and
+// runScript creates an engine, flushes, compacts, merges runs, expires, installs, reopens and
 // erases, and stops at the first error. Background work ends after each step.
 func runScript(device *simdisk.Disk) (result scriptResult) {
 	result.acknowledged, result.attempted = make([]shardModel, 2), make([]shardModel, 2)
 	result.log = &callbackLog{}
 	options := makeOptions(device, result.log)
+	options.AllowsRuns, options.Tuning.MinValueRunSize = allowRuns, 1
 	engine, err := Open(options)
 	if err != nil {
 		return result
@@ -49,6 +50,11 @@ func runScript(device *simdisk.Disk) (result scriptResult) {
 					expiresAt = model.shardTime + ttl
 				}
 				records := makeRecords(testSpans[shard], first, count, expiresAt)
+				if shard == 1 && model.index < 2 {
+					// Two flushes write runs, of which those with results are merged. The later steps drop and replace them.
+					records[string(makeResultKey(testSpans[shard], first))] = string(makeRecord(1, 4000+model.index, 10))
+					records[string(makeKey(testSpans[shard], 999))] = string(makeRecord(model.index+1, 1_000_000*model.index+1000, 300))
+				}
 				result.attempted[shard] = model.applyRecords(records, elapsedMs)
 				requests = append(requests, FlushRequest{testSpans[shard], makeTable(records), result.attempted[shard].getState()})
 			}
@@ -134,6 +140,7 @@ func forEachOperation(t *testing.T, isSelected func(simdisk.Operation) bool, inj
 				require.Positive(t, result.stats.CompactionBytes)
 				require.Positive(t, result.stats.ReusedBytes)
 				require.Positive(t, result.stats.ExpiryBytes)
+				require.Positive(t, result.stats.RunMergeBytes)
 				require.EqualValues(t, 7, result.acknowledged[0].index)
 			}
 			check(t, device, result)
