@@ -79,7 +79,7 @@ var mutations = append([]mutation{
 	},
 	{
 		name:         "lost_key_is_absent",
-		replacements: []replacement{{"internal/storage/engine/read.go", "lost == nil || !lost.containsKey(key)", "true"}},
+		replacements: []replacement{{"internal/storage/engine/read.go", "lost != nil && lost.containsKey(key) &&", "lost != nil && false &&"}},
 		tests:        []testName{{"internal/storage/engine", "TestSalvage_KeepsFlushesGoingAndRefusesOnlyTheLostKeys"}},
 	},
 	{

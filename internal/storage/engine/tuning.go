@@ -70,7 +70,7 @@ func GetDefaultTuning() Tuning {
 		BlockSize:        16 << 10,
 		Compression:      sstable.MinLZCompression,
 		ExpiredPercent:   20,
-		MinExpiredBytes:  2 << 20,
+		MinExpiredBytes:  3 << 20,
 		RewriteChunkSize: 16 << 20,
 		MinMissCount:     256,
 		RunFanIn:         12,

@@ -1,0 +1,39 @@
+package main
+
+func init() { mutations = append(mutations, runMutations...) }
+
+func nameEngineTests(name string) []testName { return []testName{{"internal/storage/engine", name}} }
+
+// runMutations each break one invariant of the runs or of a purge.
+var runMutations = []mutation{
+	{
+		name:         "lookup_takes_the_first_run",
+		replacements: []replacement{{"internal/storage/engine/run_read.go", "(newest == nil || getRank(value) > getRank(newest))", "newest == nil"}},
+		tests:        nameEngineTests("TestDamagedRun_FailsOnlyItsOwnLookupsAndIsAGapOfTheRepair"),
+	},
+	{
+		name:         "upgraded_shard_skips_its_main_results",
+		replacements: []replacement{{"internal/storage/engine/run_maintenance.go", "err == nil && !owner.hasMainResults", "err == nil"}},
+		tests:        nameEngineTests("TestRuns_AreNotWrittenBeforeTheUpgradeAndHideNoEarlierRecord"),
+	},
+	{
+		name:         "damaged_run_hides_no_key",
+		replacements: []replacement{{"internal/storage/engine/salvage_merger.go", "dependsOnRuns && m.runs.mayHideKey(m.key)", "dependsOnRuns && false"}},
+		tests:        nameEngineTests("TestDamagedRun_FailsOnlyItsOwnLookupsAndIsAGapOfTheRepair"),
+	},
+	{
+		name:         "compaction_joins_runs",
+		replacements: []replacement{{"internal/storage/engine/tuning.go", "end = getRunEnd(key)", "end = nil"}},
+		tests:        nameEngineTests("TestRuns_SurviveACompaction"),
+	},
+	{
+		name:         "purge_keeps_old_results",
+		replacements: []replacement{{"internal/storage/engine/run_maintenance.go", "dropsOldVersions: true", "dropsOldVersions: false"}},
+		tests:        nameEngineTests("TestPurge_LeavesNoOldVersionInAnyFile"),
+	},
+	{
+		name:         "seal_keeps_old_bytes",
+		replacements: []replacement{{"internal/storage/logstore/purge.go", "&& !full.isNewFile", "&& false"}},
+		tests:        []testName{{"internal/storage/logstore", "TestPurge_RemovesEveryByteOfEarlierEntriesAndKeepsLaterOnes"}},
+	},
+}
