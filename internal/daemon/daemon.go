@@ -59,6 +59,8 @@ type Config struct {
 	NewAdministrativeHandlers func(local *node.Node, dial cluster.DialFunc) map[string]http.Handler
 	// OnNodeCreated, if set, receives the node before it runs.
 	OnNodeCreated func(*node.Node)
+	// WrapCallSender, if set, lets the simulation delay, repeat and lose the calls between shards.
+	WrapCallSender func(node.CallSender) node.CallSender
 
 	accessLog *security.AccessLog
 }
@@ -74,6 +76,9 @@ func Run(ctx context.Context, config Config) error {
 	var api *server.Server
 	config.Node.SendCall = func(ctx context.Context, class request.Class, shard uint32, message *onelogv1.Request, done func(*onelogv1.Response)) {
 		api.SendCall(ctx, class, shard, message, done)
+	}
+	if config.WrapCallSender != nil {
+		config.Node.SendCall = config.WrapCallSender(config.Node.SendCall)
 	}
 	local, err := node.New(config.Node)
 	if err != nil {

@@ -14,6 +14,8 @@ func TestCheckFormatVersion_RefusesWhatThePreviousReleaseLacks(t *testing.T) {
 		{Scan: &onelogv1.ScanRequest{EndBefore: []byte("k")}},
 		{Operations: []*onelogv1.Operation{{Type: Put}, {Type: Check}}},
 		{Operations: []*onelogv1.Operation{{Type: Append}}},
+		{Operations: []*onelogv1.Operation{{Type: Get, Key: []byte("a")}, {Type: Get, Key: []byte("b")}}},
+		{Operations: []*onelogv1.Operation{{Type: Increment, OmitsResults: true}}},
 		{Operations: []*onelogv1.Operation{{Type: Resolve}}},
 		{Operations: []*onelogv1.Operation{{Type: PutWithOnExpiry}}},
 		{Operations: []*onelogv1.Operation{{Type: Increment, TtlMs: 1}}},

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -44,6 +45,8 @@ func (a *holdAccount) sendUntilDefinite(identity string, operations ...*onelogv1
 	}
 }
 
+func (a *holdAccount) getMerchantKey() string { return "{merchant of " + a.tag[1:] }
+
 func (a *holdAccount) runHolds(ctx context.Context) {
 	for ctx.Err() == nil {
 		a.holdCount++
@@ -59,7 +62,15 @@ func (a *holdAccount) runHolds(ctx context.Context) {
 			continue
 		}
 		time.Sleep(drawDuration(a.random, 3*holdTTL/2))
-		capture := a.sendUntilDefinite(fmt.Sprint("capture", a.holdCount), &onelogv1.Operation{Type: request.Delete, Key: key, Condition: onelogv1.Condition_CONDITION_PRESENT})
+		// The hold is in the home of its capture, or in a participant.
+		operations := []*onelogv1.Operation{
+			{Type: request.Delete, Key: key, Condition: onelogv1.Condition_CONDITION_PRESENT},
+			{Type: request.Increment, Key: []byte(a.getMerchantKey()), Delta: 1},
+		}
+		if a.random.IntN(2) == 0 {
+			slices.Reverse(operations)
+		}
+		capture := a.sendUntilDefinite(fmt.Sprint("capture", a.holdCount), operations...)
 		if capture.Outcome == request.Applied {
 			a.capturedCount++
 			continue
@@ -78,6 +89,12 @@ func (a *holdAccount) checkRefunds() error {
 	counter, err := a.clients[0].Get(ctx, a.tag+"/refunded")
 	if expected := strconv.Itoa(a.holdCount - a.capturedCount); err != nil || string(counter.Value) != expected {
 		return fmt.Errorf("the count of refunds is %q, expected %s: %w", counter.Value, expected, err)
+	}
+	if a.capturedCount > 0 {
+		counter, err = a.clients[0].Get(ctx, a.getMerchantKey())
+		if err != nil || string(counter.Value) != strconv.Itoa(a.capturedCount) {
+			return fmt.Errorf("the count of captures is %q, expected %d: %w", counter.Value, a.capturedCount, err)
+		}
 	}
 	refundedHolds := map[string]bool{}
 	for record, err := range a.clients[0].Scan(ctx, a.tag+"/refunds/", client.Reverse()) {

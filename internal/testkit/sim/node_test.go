@@ -143,6 +143,7 @@ func (n *simNode) newConfig(current *process) daemon.Config {
 		ClientListenAddress: n.getClientAddress(),
 		AdvertiseHost:       n.advertisedHost,
 		OnNodeCreated:       current.node.Store,
+		WrapCallSender:      n.interceptSteps,
 		HTTPListenAddress:   n.host + ":" + httpPort,
 		Cluster:             cluster.Config{ReplacementDelay: options.replacementDelay, ScrubInterval: options.scrubInterval},
 		Node: node.Config{

@@ -132,6 +132,9 @@ func runSeed(t *testing.T, seed uint64) result {
 	outcome := runSimulation(t, drawOptions(seed, random), func(s *simulation) {
 		defer s.startLoadSchedule()()
 		load := s.startTransactions(4, 3, 8*s.options.workload.MeanInterval)
+		if seed%2 == 0 {
+			s.injectStepFaults(10)
+		}
 		s.runFaultSchedule(random)
 		load.healAndCheck()
 	})

@@ -124,21 +124,28 @@ func TestCall_AppliesOnceWhileTheTargetsNodesCrash(t *testing.T) {
 	})
 }
 
+// fillRemoteDisks returns once the remote shard refuses new data.
+func (c callSource) fillRemoteDisks() {
+	s := c.simulation
+	put := newPut(s.getKey(c.remoteShard, "key"), "value")
+	s.waitUntil(10*time.Minute, "a refusal for lack of space", func() error {
+		// The reserve shrinks with the disk, and a node first frees its log.
+		for _, machine := range c.remoteNodes {
+			machine.fillDisk(int64(machine.requireStatus().ReserveBytes) * 7 / 8)
+		}
+		time.Sleep(2 * time.Second)
+		if response := c.executeCall(request.ClassParticipant, put); response.Error.GetReason() != request.ReasonDiskFull {
+			return fmt.Errorf("response %v", response)
+		}
+		return nil
+	})
+}
+
 func TestCall_KeepsItsClassOnAnotherNode(t *testing.T) {
 	runCallScenario(t, func(s *simulation, source callSource) {
 		put := newPut(s.getKey(source.remoteShard, "key"), "value")
 		s.stopWorkload()
-		s.waitUntil(10*time.Minute, "a refusal for lack of space", func() error {
-			// The reserve shrinks with the disk, and a node first frees its log.
-			for _, machine := range source.remoteNodes {
-				machine.fillDisk(int64(machine.requireStatus().ReserveBytes) * 7 / 8)
-			}
-			time.Sleep(2 * time.Second)
-			if response := source.executeCall(request.ClassParticipant, put); response.Error.GetReason() != request.ReasonDiskFull {
-				return fmt.Errorf("response %v", response)
-			}
-			return nil
-		})
+		source.fillRemoteDisks()
 		source.requireApplied(request.ClassInternal, put)
 		require.Equal(s.t, request.ReasonDiskFull, source.executeCall(request.ClassParticipant, put).Error.GetReason())
 	})

@@ -115,6 +115,8 @@ type simulation struct {
 	mayHaveDrains atomic.Bool
 	// loweredReplicaCount is the lowest replica count that was requested, or 0.
 	loweredReplicaCount atomic.Uint32
+	// stepInterceptor is nil, or takes the steps of transactions.
+	stepInterceptor atomic.Pointer[stepInterceptor]
 
 	clientHosts  []string
 	clients      []*client.Client
@@ -363,6 +365,7 @@ func (s *simulation) healAll() {
 	s.logEvent("heal everything")
 	s.fabric.Heal()
 	s.fabric.SetFrameFaults(simnet.FrameFaults{})
+	s.stepInterceptor.Store(nil)
 	for _, machine := range s.nodes {
 		machine.setInterceptor(nil)
 		machine.restoreDiskSpace()

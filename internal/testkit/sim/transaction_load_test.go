@@ -39,6 +39,8 @@ type transactionLoad struct {
 	history []serializability.Transaction
 	// transferCount counts the applied transfers, and declinedCount those that have met a floor.
 	transferCount, declinedCount int
+	// maxLatency is that of the slowest request.
+	maxLatency time.Duration
 }
 
 // startTransactions starts callerCount callers, which each pause for up to maxPause between requests.
@@ -192,6 +194,7 @@ func (l *transactionLoad) recordResponse(message *onelogv1.Request, response *on
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	transaction := serializability.Transaction{StartTime: startTime, EndTime: time.Since(l.startTime), IsUnknown: response.Outcome == request.Unknown}
+	l.maxLatency = max(l.maxLatency, transaction.EndTime-startTime)
 	switch {
 	case response.Outcome == request.ConditionFailed:
 		l.declinedCount++

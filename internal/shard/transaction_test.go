@@ -1,0 +1,58 @@
+package shard
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+func (g *testGroup) submitStep(stepType onelogv1.Step_Type, intentID uint64, operations ...*onelogv1.Operation) {
+	task := &Task{Class: request.ClassInternal}
+	task.Initialize(1, 1, &onelogv1.Request{Step: &onelogv1.Step{Type: stepType, AttemptId: 1, IntentId: intentID}, Operations: operations})
+	g.hosts[1].responses = nil
+	g.hosts[1].replica.SubmitTask(task)
+	g.hosts[1].replica.StartTasks(testQuotaBytes)
+}
+
+// A successor may have decided the attempt, written the locked key, or logged the intent.
+func TestStep_IsNotAnsweredByALeaderThatMayHaveASuccessor(t *testing.T) {
+	for _, stepType := range []onelogv1.Step_Type{request.Query, request.Unlock, request.Commit} {
+		g, _ := newLedGroup(t)
+		g.submitOperation("in the memtable")
+		g.runUntilIdle(connectAll)
+		g.submitStep(request.Lock, 0, newTestTask("").Request.Operations...)
+		g.submitStep(stepType, g.requireResponse(request.Applied).IntentId)
+		g.runUntilIdle(connectNodes())
+		require.Empty(t, g.hosts[1].responses, stepType)
+	}
+}
+
+func TestLock_ReturnsAWriteThatIsProposedBeforeIt(t *testing.T) {
+	g, _ := newLedGroup(t)
+	g.submitOperation("applied")
+	g.runUntilIdle(connectAll)
+	g.submitOperation("proposed")
+	g.submitStep(request.Lock, 0, newTestTask("").Request.Operations...)
+	g.runUntilIdle(connectAll)
+	require.Len(t, g.hosts[1].responses, 2)
+	require.Equal(t, "proposed", string(g.hosts[1].responses[1].Results[0].GetValue()))
+}
+
+func TestRead_FindsAnIntentWhoseCommitIsOnlyProposed(t *testing.T) {
+	g, _ := newLedGroup(t)
+	g.submitOperation("old")
+	g.submitStep(request.Prepare, 0, newTestTask("new").Request.Operations...)
+	g.runUntilIdle(connectAll)
+	g.submitStep(request.Commit, g.hosts[1].responses[1].IntentId)
+	g.submitOperation("")
+	g.runUntilIdle(connectAll)
+	for _, response := range g.hosts[1].responses {
+		for _, result := range response.Results {
+			require.Equal(t, "new", string(result.Value))
+		}
+	}
+	require.Len(t, g.hosts[1].responses, 2)
+}
