@@ -54,11 +54,39 @@ func (c *Coordinator) BeginAttempt(t *Transaction) {
 	if t.phase != phaseIdle {
 		panic(fmt.Sprintf("attempt %016x is in phase %d at the begin of another", t.attemptID, t.phase))
 	}
-	t.attemptID, t.phase, t.pendingCount, t.isWounded, t.decision = max(rand.Uint64(), 1), phaseVoting, len(t.parts), false, nil
+	t.attemptID, t.phase, t.isWounded, t.decision = max(rand.Uint64(), 1), phaseVoting, false, nil
 	c.attempts[t.attemptID] = t
 	for index := range t.parts {
 		t.parts[index].vote = nil
-		c.requestVote(t, &t.parts[index])
+	}
+	c.requestMissingVotes(t)
+}
+
+// requestMissingVotes begins a round, or ends the voting. The parts of a large transaction may not fit the budgets of
+// the nodes at once, so one that is refused for overload gets another round if any other has voted in this one.
+func (c *Coordinator) requestMissingVotes(t *Transaction) {
+	t.pendingCount, t.hasNewVote, t.refusal = 0, false, nil
+	for index := range t.parts {
+		if p := &t.parts[index]; p.vote == nil {
+			t.pendingCount++
+			c.requestVote(t, p)
+		}
+	}
+	if t.pendingCount == 0 {
+		t.phase = phaseVoted
+		c.host.ResumeTransaction(t)
+	}
+}
+
+// endStep follows a vote, or a refusal for overload.
+func (c *Coordinator) endStep(t *Transaction) {
+	switch t.pendingCount--; {
+	case t.pendingCount > 0:
+	case t.hasNewVote:
+		c.requestMissingVotes(t)
+	default:
+		c.abortAttempt(t)
+		c.host.FinishTransaction(t, t.refusal)
 	}
 }
 
@@ -81,16 +109,16 @@ func (c *Coordinator) handleVote(t *Transaction, p *part, attemptID uint64, vote
 	switch requiredSize := vote.Error.GetRequiredResultSize(); {
 	case !isCurrent:
 	case isValid:
-		p.vote = vote
-		if t.pendingCount--; t.pendingCount == 0 {
-			t.phase = phaseVoted
-			c.host.ResumeTransaction(t)
-		}
+		p.vote, t.hasNewVote = vote, true
+		c.endStep(t)
 	case requiredSize > p.maxResultSize:
 		p.maxResultSize = requiredSize
 		c.requestVote(t, p)
 	case vote.Outcome == request.Unknown && vote.Error.GetCode() != onelogv1.ErrorCode_ERROR_CODE_TIMEOUT:
 		c.repeatAttempt(t)
+	case vote.Outcome == request.NotApplied && vote.Error.GetCode() == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED:
+		t.refusal = newParticipantRefusal(p.shard, vote.Error)
+		c.endStep(t)
 	default:
 		c.abortAttempt(t)
 		c.host.FinishTransaction(t, newParticipantRefusal(p.shard, vote.Error))

@@ -70,6 +70,9 @@ type Transaction struct {
 	phase     phase
 	// pendingCount counts the steps of this phase that have no response.
 	pendingCount int
+	// hasNewVote and refusal describe the present round of requestMissingVotes.
+	hasNewVote bool
+	refusal    *onelogv1.Response
 	// isWounded is set if a request of higher priority waits for the attempt.
 	isWounded bool
 	decision  *nodev1.Decision

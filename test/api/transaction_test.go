@@ -37,7 +37,7 @@ func TestTransactionAcrossShards(t *testing.T) {
 			{"append": {"prefix": "{shop:9}/entries/", "value": "+97 acct:7"}},
 			{"get": {"key": "{fee}/balance"}}]}`
 		n.RequireStatus(t, 200, "PUT", "/v1/kv/{acct:7}/balance", "150")
-		require.JSONEq(t, `{"code": "condition_failed", "outcome": "condition_failed", "failed_index": "1", "record": {}, "message": "operation 1: the key is absent"}`,
+		require.JSONEq(t, `{"code": "condition_failed", "outcome": "condition_failed", "failed_index": "1", "message": "operation 1: the key is absent"}`,
 			n.RequireStatus(t, 412, "POST", "/v1/txn", payment, identityHeader, "early").Body)
 		n.RequireStatus(t, 200, "PUT", "/v1/kv/{shop:9}/balance", "0")
 		first := n.RequireStatus(t, 200, "POST", "/v1/txn", payment, identityHeader, "payment")

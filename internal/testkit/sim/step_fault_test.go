@@ -60,6 +60,10 @@ func (n *simNode) interceptSteps(send node.CallSender) node.CallSender {
 
 func (s *simulation) interceptSteps(intercept stepInterceptor) { s.stepInterceptor.Store(&intercept) }
 
+func (s *simulation) loseAllSteps() {
+	s.interceptSteps(func(call *stepCall) { time.AfterFunc(100*time.Millisecond, call.answerUnknown) })
+}
+
 // captureStep passes all steps but the next one of stepType, which it returns with a function that waits for it.
 func (s *simulation) captureStep(stepType onelogv1.Step_Type) (waitForStep func() *stepCall) {
 	previous, captured := s.stepInterceptor.Load(), make(chan *stepCall, 1)

@@ -344,29 +344,26 @@ func TestReadOfSeveralShards_WritesNoLogAndIsRepeatedIfItsLockIsLost(t *testing.
 
 func TestIntent_ReachesANewLeaderInASnapshotWhileItsHomeHasNoMajority(t *testing.T) {
 	runShardPair(t, func(p *shardPair) {
-		leader := p.monitor.findLatestLeader(p.remoteShard)
-		successor := p.remoteNodes[(slices.Index(p.remoteNodes, leader)+1)%len(p.remoteNodes)]
-		storeID := successor.reserveDamage()
 		waitForCommit := p.captureStep(request.Commit)
 		p.requireOutcome(request.Applied, p.startTransfer(5)())
-		homeNodes := p.listHomeNodes()
 		commit := waitForCommit()
-		// The intent stays, because no step arrives.
-		p.interceptSteps(func(call *stepCall) { time.AfterFunc(settleTime, call.answerUnknown) })
+		p.loseAllSteps()
 		commit.answerUnknown()
-		successor.replaceDisk(simdisk.New(1))
-		successor.startProcess()
-		successor.waitUntilRebuilt(storeID)
-		p.waitUntilHealthy()
-		p.crashNodes(simdisk.PowerLoss, homeNodes...)
+		for _, machine := range p.remoteNodes {
+			storeID := machine.reserveDamage()
+			machine.replaceDisk(simdisk.New(1))
+			machine.startProcess()
+			machine.waitUntilRebuilt(storeID)
+			p.waitUntilHealthy()
+			p.clearFaultRecordsIfHealthy()
+		}
+		successor := p.waitUntilBalanced().leaders[p.remoteShard]
+		p.crashNodes(simdisk.PowerLoss, p.listHomeNodes()...)
 		p.stepInterceptor.Store(nil)
-		p.waitUntil(recoveryTimeout, "a transfer of leadership", func() error {
-			return p.monitor.findLatestLeader(p.remoteShard).transferLeadership(p.remoteShard, successor)
-		})
-		p.applyAsLeader(successor, newPut(p.getKey(p.remoteShard, "other"), ""))
 
 		// Only requests that need the value of the held key wait.
-		require.Equal(p.t, request.ReasonKeyLocked, successor.sendRequest(newGet(p.remoteKey, linearizable), 2*txn.MaxWaitMs*time.Millisecond).Error.GetReason())
+		read := successor.sendRequest(newGet(p.remoteKey, linearizable), 2*txn.MaxWaitMs*time.Millisecond)
+		require.Equal(p.t, request.ReasonKeyLocked, read.Error.GetReason(), "%v", read)
 		require.EqualValues(p.t, 1, findReplica(successor.requireStatus(), p.remoteShard).IntentCount)
 		stopProbes := p.startProbes(p.remoteShard)
 		p.requireOutcome(request.Applied, p.startRequest(newDelta(p.remoteKey, 0))())
@@ -385,7 +382,7 @@ func TestTransaction_IsRefusedAtAFullDiskButCompletesItsCommit(t *testing.T) {
 		waitForCommit := p.captureStep(request.Commit)
 		p.requireOutcome(request.Applied, p.startTransfer(5)())
 		commit := waitForCommit()
-		p.interceptSteps(func(call *stepCall) { time.AfterFunc(settleTime, call.answerUnknown) })
+		p.loseAllSteps()
 		p.fillRemoteDisks()
 		p.stepInterceptor.Store(nil)
 		commit.pass()
