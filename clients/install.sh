@@ -42,6 +42,18 @@ node)
   write_script run "$output/programs" 'exec node ./*/"$1".js "${@:2}"'
   write_script lint "$source" "npm run lint"
   ;;
+java)
+  # Maven writes to its local repository, so it gets links to the files of Debian's.
+  cp --recursive --symbolic-link /usr/share/maven-repo "$output/maven-repo"
+  mvn --batch-mode --quiet --offline -Dmaven.repo.local="$output/maven-repo" compile jar:jar
+  rm -r "$output/maven-repo"
+  cp target/*.jar "$output/onelog.jar"
+  class_path=$output/onelog.jar:/usr/share/java/protobuf.jar
+  javac -encoding UTF-8 -Xlint:all,-path -Werror -cp "$class_path" -d "$output/programs" tests/*.java examples/*.java
+  write_script run "$output/programs" "exec java -cp '.:$class_path'"' "${1^}" "${@:2}"'
+  write_script lint "$source" "checkstyle -c checkstyle.xml src tests examples
+javac -encoding UTF-8 -Xlint:all,-path -Werror -cp '$class_path' -d target/classes src/main/java/com/dorellpay/onelog/*.java"
+  ;;
 *)
   echo "the language is '$language', expected python, node or java" >&2
   exit 2

@@ -42,7 +42,7 @@ type library struct{ name, language, driverArgument string }
 
 var (
 	libraries = []library{
-		{"go", "", ""}, {"python", "python", "threads"}, {"asyncio", "python", "asyncio"}, {"node", "node", ""},
+		{"go", "", ""}, {"python", "python", "threads"}, {"asyncio", "python", "asyncio"}, {"node", "node", ""}, {"java", "java", ""},
 	}
 	// installDirectory has the output of clients/install.sh for each language. The gate prepares it.
 	installDirectory = os.Getenv("CLIENTS_INSTALL_DIRECTORY")

@@ -41,7 +41,7 @@ var steps = []step{
 	}},
 	{"mutation", nil, (*planner).planMutations},
 	{"external", []string{"chromium", "curl", "git", "grpc_python_plugin", "jq", "npm", "protoc"}, (*planner).planExternalTests},
-	{"clients", []string{"git", "mypy", "npm", "protoc"}, (*planner).planClientChecks},
+	{"clients", []string{"checkstyle", "git", "javac", "mvn", "mypy", "npm", "protoc"}, (*planner).planClientChecks},
 	{"limits", nil, func(p *planner) error {
 		return p.planSuite(suite{packagePatterns: []string{"./" + limitPackage}, namePattern: ".", tags: "external"})
 	}},
@@ -124,7 +124,7 @@ func (p *planner) planExternalTests() error {
 func (p *planner) planClientChecks() error {
 	directory := filepath.Join(p.workDirectory, p.step, "libraries")
 	var installs []*job
-	for _, language := range []string{"python", "node"} {
+	for _, language := range []string{"java", "node", "python"} {
 		install := p.addPrerequisite(toolClass, "install:"+language, "clients/install.sh", language, directory)
 		p.addJob(toolClass, "lint:"+language, filepath.Join(directory, language, "lint")).prerequisites = []*job{install}
 		installs = append(installs, install)

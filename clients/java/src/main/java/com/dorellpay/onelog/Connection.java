@@ -1,0 +1,237 @@
+package com.dorellpay.onelog;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.stream.Stream;
+import onelog.v1.Kv;
+
+/**
+ * Batches the attempts for one node. An attempt moves from queued to sent, and leaves with its response.
+ *
+ * <p>One thread writes and one reads, each without the router's lock, which guards all other methods and fields.
+ */
+final class Connection {
+  /** Silence is counted in ticks of the router, so that a pause of this process does not count. */
+  static final int TICK_INTERVAL_MS = 10;
+  private static final int SUSPECT_TICKS = 12;
+  private static final int PING_TICKS = 15;
+  private static final int SILENCE_TICKS = 100;
+  /** With 128 operations in each request, a batch then stays within the node's limits. */
+  private static final int MAX_BATCH_COUNT = 512;
+  private static final int MAX_BATCH_SIZE = 1 << 20;
+  private static final int SHED_BATCH_INTERVAL_MS = 10;
+  private static final int SHED_LIFETIME_MS = 1000;
+
+  final Node node;
+  final Map<Long, Call> sent = new LinkedHashMap<>();
+  /** Set by the answer to the first ping. */
+  boolean isReady;
+  /** Set while the node owes an answer. */
+  boolean isAwaiting = true;
+  boolean isClosed;
+
+  private final Router router;
+  private final Condition hasOutput;
+  private final Map<Long, Call> queued = new LinkedHashMap<>();
+  private volatile boolean hasInput;
+  private final FramedSocket socket = new FramedSocket(() -> hasInput = true);
+  /** Null, or the ping that the writer sends next. */
+  private Kv.RequestBatch.Builder ping = Kv.RequestBatch.newBuilder().setSubscribeToLeaders(true);
+  private boolean isConnected;
+  private boolean isDraining;
+  private int silentTicks;
+  /** Both are indexed by Call.kind. */
+  private final int[] shedPermilles = new int[2];
+  private final int[] shedCounts = new int[2];
+  private long receiveTime;
+
+  Connection(Router router, Node node) {
+    this.router = router;
+    this.node = node;
+    hasOutput = router.lock.newCondition();
+  }
+
+  void start() {
+    Timing.startThread("writer", this::writeFrames);
+  }
+
+  /** Reports whether a new call is among those that the node has asked not to get, and counts it. */
+  boolean shedCall(Call call) {
+    boolean hasLapsed = sent.isEmpty() && call.startTime - receiveTime > SHED_LIFETIME_MS;
+    boolean isShed = !hasLapsed && ThreadLocalRandom.current().nextInt(1000) < shedPermilles[call.kind];
+    shedCounts[call.kind] += isShed ? 1 : 0;
+    return isShed;
+  }
+
+  boolean isShedding() {
+    return shedPermilles[Call.READ] + shedPermilles[Call.WRITE] > 0;
+  }
+
+  boolean isSuspect() {
+    return silentTicks >= SUSPECT_TICKS;
+  }
+
+  void addCall(Call call) {
+    call.connection = this;
+    queued.put(call.request.getId(), call);
+    hasOutput.signal();
+  }
+
+  /** Abandons the call's attempt. A later response to it is ignored. */
+  void removeCall(Call call) {
+    call.connection = null;
+    queued.remove(call.request.getId());
+    call.isUnknown |= sent.remove(call.request.getId()) != null && call.kind == Call.WRITE;
+  }
+
+  List<Call> listCalls() {
+    return Stream.concat(sent.values().stream(), queued.values().stream()).toList();
+  }
+
+  /** Returns the ping, to which the caller may add fields. */
+  Kv.RequestBatch.Builder sendPing() {
+    ping = ping == null ? Kv.RequestBatch.newBuilder() : ping;
+    isAwaiting = true;
+    hasOutput.signal();
+    return ping;
+  }
+
+  /** Counts one tick, and reports whether the node is silent and was pinged. */
+  boolean checkSilence() {
+    if (hasInput) {
+      hasInput = false;
+      silentTicks = 0;
+    } else if (isAwaiting) {
+      silentTicks++;
+    }
+    // The timeout of a handshake doubles after each failure.
+    if (silentTicks >= SILENCE_TICKS << (isConnected ? 0 : Math.min(node.failureCount, 3))) {
+      close("the node does not answer");
+    } else if (silentTicks > 0 && silentTicks % PING_TICKS == 0) {
+      sendPing();
+      return true;
+    }
+    return false;
+  }
+
+  void close(String message) {
+    if (!isClosed) {
+      isClosed = true;
+      socket.close();
+      detach(listCalls(), message);
+    }
+  }
+
+  /** Takes no further calls, and returns calls to the router. */
+  private void detach(List<Call> calls, String message) {
+    isReady = false;
+    hasOutput.signal();
+    if (node.connection == this) {
+      node.connection = null;
+      node.redialTime = Timing.getNow() + Timing.getBackoff(node.failureCount++, 100, 800);
+    }
+    calls.forEach(this::removeCall);
+    router.handleLoss(this, calls, node.address + ": " + message);
+  }
+
+  private void writeFrames() {
+    try {
+      socket.connect(node.address, router.discovery.tls(), FramedSocket.REQUEST_MAGIC, router.discovery.clusterId(), 0);
+      Timing.startThread("reader", this::readFrames);
+      for (Kv.RequestBatch batch = waitForBatch(); batch != null; batch = waitForBatch()) {
+        socket.writeFrame(batch.toByteArray());
+      }
+      socket.writeFinalFrame();
+    } catch (IOException | InterruptedException | RuntimeException e) {
+      router.runLocked(() -> close(e.toString()));
+    }
+  }
+
+  /** Returns null once the connection is closed or draining. */
+  private Kv.RequestBatch waitForBatch() throws InterruptedException {
+    router.lock.lock();
+    try {
+      if (!isConnected) {
+        isConnected = true;
+        silentTicks = 0;
+      }
+      long nextBatchTime = isShedding() && queued.size() < MAX_BATCH_COUNT ? Timing.getNow() + SHED_BATCH_INTERVAL_MS : 0;
+      while (!isClosed && !isDraining) {
+        long delayMs = nextBatchTime - Timing.getNow();
+        if (ping != null || isReady && !queued.isEmpty() && delayMs <= 0) {
+          return takeBatch();
+        } else if (delayMs > 0) {
+          hasOutput.await(delayMs, TimeUnit.MILLISECONDS);
+        } else {
+          hasOutput.await();
+        }
+      }
+      return null;
+    } finally {
+      router.lock.unlock();
+    }
+  }
+
+  private Kv.RequestBatch takeBatch() {
+    long now = Timing.getNow();
+    Kv.RequestBatch.Builder batch = ping == null ? Kv.RequestBatch.newBuilder().setDisableForwarding(true) : ping;
+    Iterator<Call> calls = queued.values().iterator();
+    for (int size = 0; ping == null && calls.hasNext() && batch.getRequestsCount() < MAX_BATCH_COUNT && size < MAX_BATCH_SIZE;) {
+      Call call = calls.next();
+      calls.remove();
+      sent.put(call.request.getId(), call);
+      batch.addRequests(call.createAttempt(now));
+      size += call.size;
+    }
+    batch.setSentAtMs(now).setShedReadCount(shedCounts[Call.READ]).setShedWriteCount(shedCounts[Call.WRITE]);
+    Arrays.fill(shedCounts, 0);
+    ping = null;
+    isAwaiting = true;
+    return batch.build();
+  }
+
+  private void readFrames() {
+    try {
+      while (true) {
+        Kv.ResponseBatch batch = Kv.ResponseBatch.parseFrom(socket.readFrame());
+        if (batch.getNodeId() != 0 && batch.getNodeId() != node.id) {
+          throw new IOException("it belongs to node " + batch.getNodeId() + ", expected node " + node.id);
+        }
+        router.runLocked(() -> handleBatch(batch));
+      }
+    } catch (IOException | RuntimeException e) {
+      router.runLocked(() -> {
+        if (e instanceof FramedSocket.FinalFrameException) {
+          // The node has executed none of the unanswered requests.
+          queued.putAll(sent);
+          sent.clear();
+        }
+        close(e.toString());
+      });
+    }
+  }
+
+  private void handleBatch(Kv.ResponseBatch batch) {
+    receiveTime = Timing.getNow();
+    silentTicks = 0;
+    shedPermilles[Call.READ] = batch.getShedReadPermille();
+    shedPermilles[Call.WRITE] = batch.getShedWritePermille();
+    if (node.connection == this && batch.getDraining()) {
+      isDraining = true;
+      detach(List.copyOf(queued.values()), "the node is stopping");
+    } else if (node.connection == this && !isReady) {
+      isReady = true;
+      node.failureCount = 0;
+      hasOutput.signal();
+    }
+    router.handleBatch(this, batch);
+    isAwaiting = !sent.isEmpty() || !isReady;
+  }
+}

@@ -1,0 +1,77 @@
+import com.dorellpay.onelog.CallOptions;
+import com.dorellpay.onelog.Client;
+import com.dorellpay.onelog.ClientOptions;
+import com.dorellpay.onelog.NotAppliedException;
+import com.dorellpay.onelog.Operation;
+import com.dorellpay.onelog.RequestException;
+import com.dorellpay.onelog.StoredRecord;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Tests what the driver of test/conformance cannot express. That package runs it against a cluster. */
+public final class Lifecycle {
+  private Lifecycle() {}
+
+  public static void main(String[] arguments) throws Exception {
+    Client client = Client.connect(ClientOptions.ofEndpoints(System.getenv("ONELOG_ENDPOINTS")).withTimeout(Duration.ofMinutes(10)));
+    testCallbackMayBlock(client);
+    testInterruptEndsCall(client);
+    testInvalidArgumentsAreRefused();
+    client.close();
+    NotAppliedException refusal = expectException(NotAppliedException.class, () -> client.get("java/closed"));
+    expectEqual("client_closed", refusal.getReason());
+    // The process ends only once the client's threads have.
+    for (Thread thread : Thread.getAllStackTraces().keySet()) {
+      if (thread.getName().startsWith("onelog-")) {
+        thread.join();
+      }
+    }
+  }
+
+  private static void testCallbackMayBlock(Client client) {
+    CompletableFuture<Optional<StoredRecord>> read =
+        client.executeAsync(Operation.put("java/callback", "é"), CallOptions.DEFAULT).thenApply(written -> client.get(written.key()));
+    expectEqual("é", read.join().orElseThrow().value().toStringUtf8());
+    expectEqual(Optional.empty(), client.get("java/absent"));
+  }
+
+  private static void testInterruptEndsCall(Client client) {
+    Thread.currentThread().interrupt();
+    RequestException failure = expectException(RequestException.class, () -> {
+      while (true) {
+        client.execute(Operation.increment("java/interrupted", 1));
+      }
+    });
+    expectEqual("timeout", failure.getCode());
+    expectEqual(true, Thread.interrupted());
+  }
+
+  private static void testInvalidArgumentsAreRefused() {
+    List.<Runnable>of(
+        () -> Operation.get("\ud800"),
+        () -> Operation.get("\udc00\ud800"),
+        () -> Operation.put("a", "").withTtl(Duration.ZERO),
+        () -> Operation.put("a", "").ifAbsent().ifVersion(0),
+        () -> Operation.delete("a").onExpiry(List.of(Operation.delete("b"))),
+        () -> CallOptions.DEFAULT.withTimeout(Duration.ofHours(1)),
+        () -> ClientOptions.ofEndpoints("http://127.0.0.1:7401")
+    ).forEach(action -> expectException(IllegalArgumentException.class, action));
+  }
+
+  private static void expectEqual(Object expected, Object actual) {
+    if (!expected.equals(actual)) {
+      throw new AssertionError("got " + actual + ", expected " + expected);
+    }
+  }
+
+  private static <T> T expectException(Class<T> type, Runnable action) {
+    try {
+      action.run();
+    } catch (RuntimeException e) {
+      return type.cast(e);
+    }
+    throw new AssertionError("expected " + type);
+  }
+}
