@@ -5,7 +5,8 @@
 // Each library is built into its package, installed outside the checkout, and controlled through a driver program. A driver
 // connects as the ONELOG_ variables say, and prints "ready". It then reads one Request per line, in base64, executes it
 // concurrently with the others through the library's public methods, and prints the result as a Response with the same ID.
-// Request.timeout_ms is the call's timeout, and ScanRequest.limit bounds the whole scan.
+// Request.timeout_ms is the call's timeout, and ScanRequest.limit bounds the whole scan. With a ChangesRequest as its
+// second argument, it prints each ChangeBatch of that feed instead, and at the end one with the failure.
 package conformance_test
 
 import (
@@ -14,6 +15,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -93,6 +95,9 @@ type target struct {
 	tls       security.Files
 	// proxies, if set, replace the nodes' addresses.
 	proxies *proxyGroup
+	// With feed, the client passes the batches of that feed to handleBatch, and executes no requests.
+	feed        *onelogv1.ChangesRequest
+	handleBatch func(*onelogv1.ChangeBatch)
 }
 
 func newTarget(cluster *devcluster.Cluster) target {
@@ -158,6 +163,9 @@ func (l library) connect(t testing.TB, to target) (driver, error) {
 		return connectGoClient(t, to)
 	}
 	command := l.newCommand(t, to, "driver", l.driverArgument)
+	if to.feed != nil {
+		command.Args = append(command.Args, encodeLine(to.feed))
+	}
 	var diagnostics bytes.Buffer
 	command.Stderr, command.Cancel = &diagnostics, nil
 	input, err := command.StdinPipe()
@@ -170,7 +178,14 @@ func (l library) connect(t testing.TB, to target) (driver, error) {
 		return driver{}, fmt.Errorf("the driver printed %q: %w\n%s", line, command.Wait(), &diagnostics)
 	}
 	pipe := &driverPipe{input: input, ended: make(chan struct{})}
-	go pipe.readResponses(reader)
+	go func() {
+		defer close(pipe.ended)
+		if to.feed != nil {
+			readLines(reader, to.handleBatch)
+		} else {
+			readLines(reader, pipe.deliverResponse)
+		}
+	}()
 	t.Cleanup(func() {
 		// The driver closes its client at the end of its input, after which nothing may keep the process alive.
 		input.Close()
@@ -197,8 +212,7 @@ func (p *driverPipe) sendRequest(message *onelogv1.Request) *onelogv1.Response {
 	p.lastID++
 	message.Id = p.lastID
 	p.waiters.Store(message.Id, answer)
-	encoded, _ := message.MarshalVT()
-	_, _ = fmt.Fprintln(p.input, base64.StdEncoding.EncodeToString(encoded)) // An error closes ended.
+	_, _ = fmt.Fprintln(p.input, encodeLine(message)) // An error closes ended.
 	p.mutex.Unlock()
 	select {
 	case response := <-answer:
@@ -208,17 +222,26 @@ func (p *driverPipe) sendRequest(message *onelogv1.Request) *onelogv1.Response {
 	}
 }
 
-func (p *driverPipe) readResponses(reader *bufio.Reader) {
-	defer close(p.ended)
+func (p *driverPipe) deliverResponse(response *onelogv1.Response) {
+	answer, _ := p.waiters.LoadAndDelete(response.Id)
+	answer.(chan *onelogv1.Response) <- response
+}
+
+func encodeLine(message encodable) string {
+	encoded, _ := message.MarshalVT()
+	return base64.StdEncoding.EncodeToString(encoded)
+}
+
+// readLines returns at the end of the input, or at a line that is no message.
+func readLines[Message any, Pointer decodable[Message]](reader *bufio.Reader, handle func(Pointer)) {
 	for {
 		line, err := reader.ReadString('\n')
 		encoded, decodingErr := base64.StdEncoding.DecodeString(line)
-		response := &onelogv1.Response{}
-		if err != nil || decodingErr != nil || response.UnmarshalVT(encoded) != nil {
+		message := Pointer(new(Message))
+		if err != nil || decodingErr != nil || message.UnmarshalVT(encoded) != nil {
 			return
 		}
-		answer, _ := p.waiters.LoadAndDelete(response.Id)
-		answer.(chan *onelogv1.Response) <- response
+		handle(message)
 	}
 }
 
@@ -235,7 +258,20 @@ func connectGoClient(t testing.TB, to target) (_ driver, err error) {
 	if err != nil {
 		return driver{}, err
 	}
-	t.Cleanup(func() { store.Close() })
+	var group sync.WaitGroup
+	t.Cleanup(func() { group.Wait(); store.Close() })
+	if feed := to.feed; feed != nil {
+		group.Go(func() {
+			err := store.ReadChanges(t.Context(), client.FeedOptions{
+				Prefix: string(feed.Prefix), Cursor: feed.Cursor, FromSnapshot: feed.FromSnapshot, ConsumerIndex: feed.ConsumerIndex, ConsumerCount: feed.ConsumerCount,
+			}, func(batch *onelogv1.ChangeBatch) error { to.handleBatch(batch); return nil })
+			failure := &onelogv1.FeedFailure{Message: err.Error()}
+			if errors.Is(err, client.ErrInvalid) {
+				failure.Code = "invalid"
+			}
+			to.handleBatch(&onelogv1.ChangeBatch{Failure: failure})
+		})
+	}
 	return driver{t, func(message *onelogv1.Request) *onelogv1.Response {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Duration(message.TimeoutMs)*time.Millisecond)
 		defer cancel()

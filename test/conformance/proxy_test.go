@@ -113,16 +113,16 @@ func (g *proxyGroup) serveConnection(client net.Conn, nodeAddress string) {
 	copyFrames(client, bufio.NewReader(node), c.editResponses)
 }
 
-type batch interface {
-	MarshalVT() ([]byte, error)
+type encodable interface{ MarshalVT() ([]byte, error) }
+
+type decodable[Message any] interface {
+	*Message
+	encodable
 	UnmarshalVT([]byte) error
 }
 
 // copyFrames ends when either side fails, or edit returns false.
-func copyFrames[Batch any, Pointer interface {
-	*Batch
-	batch
-}](destination io.Writer, source io.Reader, edit func(Pointer) bool) {
+func copyFrames[Batch any, Pointer decodable[Batch]](destination io.Writer, source io.Reader, edit func(Pointer) bool) {
 	for {
 		var header uint32
 		if binary.Read(source, binary.LittleEndian, &header) != nil {
@@ -143,7 +143,7 @@ func copyFrames[Batch any, Pointer interface {
 	}
 }
 
-func writeBatch(destination io.Writer, message batch) error {
+func writeBatch(destination io.Writer, message encodable) error {
 	body, _ := message.MarshalVT()
 	_, err := destination.Write(append(binary.LittleEndian.AppendUint32(nil, uint32(len(body))), body...))
 	return err

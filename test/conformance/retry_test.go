@@ -133,7 +133,9 @@ func checkRetryScripts(t *testing.T, current library, to target, hasKey bool) {
 		if script.renewsExpiry {
 			assert.InDelta(t, farTimeMs, getExpiry(last), 3600_000, script.name)
 		} else {
-			assert.Equal(t, getExpiry(first), getExpiry(last), script.name)
+			// A client may date the call earlier, by the rounding of its two clocks.
+			assert.LessOrEqual(t, getExpiry(last), getExpiry(first), script.name)
+			assert.InDelta(t, getExpiry(first), getExpiry(last), 1000, script.name)
 		}
 	}
 }

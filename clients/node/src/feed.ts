@@ -11,7 +11,7 @@ import { convertTime, copyBytes, encodeValue } from "./record.js";
 import type { Router } from "./router.js";
 
 /** A node sends a batch every second. */
-const SILENCE_TIMEOUT_MS = 15_000;
+const SILENCE_TIMEOUT_MS = 10_000;
 
 export interface FeedOptions {
   /** Only keys with this prefix. */
@@ -97,7 +97,7 @@ export async function* readBatches(router: Router, options: FeedOptions, timeout
       }
     }
     router.requestRefresh();
-    await sleep(getBackoff(failureCount++, 10, 320));
+    await sleep(getBackoff(failureCount++, 200, 2000), undefined, { signal }).catch(() => {});
   }
   options.signal?.throwIfAborted();
   throw new NotAppliedError("unavailable", "client_closed", "the client is closed");

@@ -22,6 +22,10 @@ _MAX_BATCH_COUNT, _MAX_BATCH_SIZE = 512, 1 << 20
 _SHED_BATCH_INTERVAL, _SHED_LIFETIME = 0.01, 1.0
 
 
+def get_backoff(failure_count: int, minimum: float, maximum: float) -> float:
+    return random.uniform(0.5, 1) * min(minimum * (1 << min(failure_count, 10)), maximum)
+
+
 class Node:
     """A member of the cluster. After a failed connection, it is not dialed before redial_time."""
 
@@ -205,7 +209,7 @@ class Connection(asyncio.Protocol):
         """Takes no further calls, and returns calls to the listener."""
         node, self.is_ready = self.node, False
         if node.connection is self:
-            node.redial_time = time.monotonic() + random.uniform(0.5, 1) * 0.1 * 2 ** min(node.failure_count, 3)
+            node.redial_time = time.monotonic() + get_backoff(node.failure_count, 0.1, 0.8)
             node.connection, node.failure_count = None, node.failure_count + 1
         for call in calls:
             self.remove_call(call)

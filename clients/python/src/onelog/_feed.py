@@ -9,14 +9,15 @@ from typing import Literal, NamedTuple
 
 from google.protobuf.message import DecodeError
 
+from ._connection import get_backoff
 from ._errors import NotAppliedError
 from ._framing import FEED_MAGIC, HEADER, encode_preamble, get_dial_arguments, read_frame
 from ._records import convert_time, decode_text, encode_text
-from ._router import Router, get_backoff
+from ._router import Router
 from .v1 import feed_pb2 as feed
 
 # A node sends a batch every second.
-_SILENCE_TIMEOUT = 15
+_SILENCE_TIMEOUT = 10
 
 ChangeType = Literal["put", "delete", "increment", "expire"]
 _CHANGE_TYPES: dict[int, ChangeType] = {
@@ -108,5 +109,5 @@ async def read_batches(
             if writer:
                 writer.transport.abort()
         router.request_refresh()
-        await asyncio.sleep(get_backoff(failure_count, 0.32))
+        await asyncio.sleep(get_backoff(failure_count, 0.2, 2))
         failure_count += 1

@@ -10,7 +10,7 @@ import time
 from collections.abc import Sequence
 
 from ._call import Call, Shard, get_shard_index
-from ._connection import TICK_INTERVAL, Connection, Node
+from ._connection import TICK_INTERVAL, Connection, Node, get_backoff
 from ._discovery import find_routing
 from .v1 import kv_pb2 as kv
 
@@ -26,10 +26,6 @@ _DEFINITE_CODES = (kv.ERROR_CODE_NOT_INTEGER, kv.ERROR_CODE_OVERFLOW, kv.ERROR_C
                    kv.ERROR_CODE_IDEMPOTENCY_MISMATCH, kv.ERROR_CODE_CANCELLED)
 CLOSED_ERROR = kv.Error(
     code=kv.ERROR_CODE_UNAVAILABLE, reason=kv.REFUSAL_REASON_CLIENT_CLOSED, message="the client is closed")
-
-
-def get_backoff(failure_count: int, limit: float = 0.08) -> float:
-    return random.uniform(0.5, 1) * min(0.01 * (1 << min(failure_count, 5)), limit)
 
 
 def _concerns_leader(error: kv.Error) -> bool:
@@ -132,7 +128,7 @@ class Router:
             if now < shard.probe_times[call.is_read]:
                 self._delayed[call] = now
                 return
-            shard.probe_times[call.is_read] = now + get_backoff(3)
+            shard.probe_times[call.is_read] = now + get_backoff(0, 0.08, 0.08)
         connection = self._connect_node(node_id, now)
         if not connection:
             error = _create_connection_error(f"node {node_id} is unreachable")
@@ -202,7 +198,7 @@ class Router:
         if error.code in _TRANSIENT_CODES:
             self._retry_call(call, connection.node.id, error, now)
         elif error.code == kv.ERROR_CODE_OVERLOADED and (call.is_unknown or self._take_retry(call, connection)):
-            call.last_error, self._delayed[call] = error, now + get_backoff(call.overload_count, 0.32)
+            call.last_error, self._delayed[call] = error, now + get_backoff(call.overload_count, 0.01, 0.32)
             call.overload_count += 1
         else:
             call.is_unknown &= outcome != kv.OUTCOME_NOT_APPLIED or error.code not in _DEFINITE_CODES
@@ -241,7 +237,7 @@ class Router:
         if call.failure_count <= 2:
             self._send_attempt(call, now)
         else:
-            self._delayed[call] = now + get_backoff(call.failure_count - 3)
+            self._delayed[call] = now + get_backoff(call.failure_count - 3, 0.01, 0.08)
 
     def _adopt_leaders(self, source: Connection, leaders: Sequence[kv.Leadership], now: float) -> None:
         changed_shards = set()

@@ -11,7 +11,7 @@ import onelog.v1.FeedOuterClass;
 /** Delivers every committed change once, through node failures, on a connection of its own. One thread reads, and any closes. */
 public final class ChangeFeed implements AutoCloseable {
   /** A node sends a batch every second. */
-  private static final int SILENCE_TIMEOUT_MS = 15_000;
+  private static final int SILENCE_TIMEOUT_MS = 10_000;
 
   private final Router router;
   private final FeedOuterClass.ChangesRequest.Builder request;
@@ -45,7 +45,7 @@ public final class ChangeFeed implements AutoCloseable {
         }
       }
       router.requestRefresh();
-      Thread.sleep(Timing.getBackoff(failureCount, 10, 320));
+      Thread.sleep(Timing.getBackoff(failureCount, 200, 2000));
     }
     close();
     throw new NotAppliedException("unavailable", "client_closed", "the feed or its client is closed");

@@ -16,7 +16,8 @@ public final class Operation {
   }
 
   static Operation create(Kv.OperationType type, String key, ByteString value, long delta) {
-    return new Operation(key, Kv.Operation.newBuilder().setType(type).setKey(Values.encodeText("key", key)).setValue(value).setDelta(delta));
+    ByteString encodedKey = Values.encodeText("key", key);
+    return new Operation(key, Kv.Operation.newBuilder().setType(type).setKey(encodedKey).setValue(value).setDelta(delta));
   }
 
   /** Reads key. An absent key has version 0. */

@@ -374,7 +374,8 @@ final class Router {
     if (now >= earliestDeadline) {
       for (Call call : calls.stream().filter(call -> now >= call.deadline).toList()) {
         String cause = call.lastError.getMessage().isEmpty() ? "no response" : call.lastError.getMessage();
-        Kv.Error timeout = createError(ErrorCode.ERROR_CODE_TIMEOUT, "the timeout of " + (call.deadline - call.startTime) + " ms has passed: " + cause);
+        String message = "the timeout of " + (call.deadline - call.startTime) + " ms has passed: " + cause;
+        Kv.Error timeout = createError(ErrorCode.ERROR_CODE_TIMEOUT, message);
         failCall(call, timeout.toBuilder().setReasonValue(call.lastError.getReasonValue()).build());
       }
       earliestDeadline = calls.stream().mapToLong(call -> call.deadline).min().orElse(Long.MAX_VALUE);

@@ -1,0 +1,99 @@
+//go:build external
+
+package conformance_test
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// consumer collects the batches of one feed.
+type consumer struct {
+	mutex   sync.Mutex
+	batches []*onelogv1.ChangeBatch
+}
+
+func (l library) startConsumer(t *testing.T, to target, options *onelogv1.ChangesRequest) *consumer {
+	c := &consumer{}
+	to.feed, to.handleBatch = options, func(batch *onelogv1.ChangeBatch) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.batches = append(c.batches, batch)
+	}
+	l.startDriver(t, to)
+	return c
+}
+
+// waitForBatches returns the first batches that have changeSetCount change sets, or a failure. There is at least one.
+func (c *consumer) waitForBatches(t *testing.T, changeSetCount int) (changeSets []*onelogv1.ChangeSet, last *onelogv1.ChangeBatch) {
+	devtest.WaitUntil(t, fmt.Sprint("the feed has ", changeSetCount, " change sets"), func() bool {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		changeSets = nil
+		for _, last = range c.batches {
+			if changeSets = append(changeSets, last.ChangeSets...); len(changeSets) >= changeSetCount || last.Failure != nil {
+				return true
+			}
+		}
+		return false
+	})
+	return changeSets, last
+}
+
+func TestFeed_HasEachChangeOnceThroughRestartsOfAllNodes(t *testing.T) {
+	const prefix, roundCount = "{feed}/", 3
+	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: roundCount, ReplicaCount: roundCount, ShardCount: 2,
+		ServerArguments: []string{"--memory-budget", "8GiB"}}) // The number of feeds depends on it.
+	to := newTarget(cluster)
+	writer := libraries[0].startDriver(t, to)
+	var consumers []*consumer
+	for _, current := range libraries {
+		consumers = append(consumers, current.startConsumer(t, to, &onelogv1.ChangesRequest{Prefix: []byte(prefix)}))
+	}
+	for _, c := range consumers {
+		_, first := c.waitForBatches(t, 0)
+		require.NotZero(t, first.Cut.GetTimeMs(), first)
+	}
+	for round := range roundCount {
+		token := newOperation(request.Put, prefix+"é", "\xff")
+		token.TtlMs = uint64(time.Hour.Milliseconds())
+		writer.requireOutcome(request.Applied, newKeyedRequest(fmt.Sprint(round),
+			newIncrement(prefix+"balance", -1<<60), token, newOperation(request.Delete, prefix+"old", ""), newIncrement("elsewhere", 1)))
+		for _, c := range consumers {
+			c.waitForBatches(t, round+1)
+		}
+		require.NoError(t, cluster.Restart(uint32(round+1)))
+		devtest.WaitReady(t, cluster)
+	}
+	writer.requireApplied(newIncrement(prefix+"balance", 1))
+	expected, _ := consumers[0].waitForBatches(t, roundCount+1)
+	require.Len(t, expected, roundCount+1)
+	require.Equal(t, "2", string(expected[2].IdempotencyKey))
+
+	runForEachLibrary(t, func(t *testing.T, current library) {
+		c := consumers[slices.Index(libraries, current)]
+		changeSets, _ := c.waitForBatches(t, roundCount+1)
+		require.Equal(t, fmt.Sprint(expected), fmt.Sprint(changeSets))
+
+		_, first := c.waitForBatches(t, 1)
+		resumed, _ := current.startConsumer(t, to, &onelogv1.ChangesRequest{Prefix: []byte(prefix), Cursor: first.Cursor}).waitForBatches(t, roundCount)
+		require.Equal(t, fmt.Sprint(expected[1:]), fmt.Sprint(resumed))
+
+		part := &onelogv1.ChangesRequest{Prefix: []byte(prefix), FromSnapshot: true, ConsumerIndex: expected[0].Shard - 1, ConsumerCount: 2}
+		records, _ := current.startConsumer(t, to, part).waitForBatches(t, 2)
+		require.True(t, len(records) == 2 && records[0].IsSnapshot, records)
+
+		_, last := current.startConsumer(t, to, &onelogv1.ChangesRequest{Cursor: "damaged"}).waitForBatches(t, 1)
+		require.Equal(t, "invalid", last.Failure.GetCode())
+	})
+}
