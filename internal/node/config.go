@@ -27,6 +27,7 @@ const (
 	DefaultLogReplayBudget    = logstore.DefaultReplayBudget
 	DefaultLogRetentionBudget = logstore.DefaultRetentionBudget
 	DefaultSnapshotRate       = 512 << 20
+	DefaultPurgeInterval      = 24 * time.Hour
 
 	minimumSize    = 4 << 10
 	maxWorkerCount = 64
@@ -81,6 +82,8 @@ type Config struct {
 	LogSegmentSize, LogReplayBudget, LogRetentionBudget int64
 	SnapshotRate                                        int64
 	WorkerCount                                         int
+	// PurgeInterval, unless 0, replaces the default duration of a round of package purge.
+	PurgeInterval time.Duration
 	// ChecksumRate, unless 0, replaces the default bytes per second of checksums. Simulations lower it.
 	ChecksumRate int64
 	// MaxOpenTableCount, unless 0, lowers the number of tables that stay open.
@@ -104,6 +107,7 @@ func (c *Config) resolveDefaults() error {
 	c.LogReplayBudget = cmp.Or(c.LogReplayBudget, min(DefaultLogReplayBudget, c.LogRetentionBudget))
 	c.LogSegmentSize = cmp.Or(c.LogSegmentSize, max(min(DefaultLogSegmentSize, c.LogReplayBudget/8), minimumSize))
 	c.SnapshotRate = cmp.Or(c.SnapshotRate, DefaultSnapshotRate)
+	c.PurgeInterval = cmp.Or(c.PurgeInterval, DefaultPurgeInterval)
 	c.WorkerCount = cmp.Or(c.WorkerCount, min(max(runtime.GOMAXPROCS(0)/2, 1), 8))
 
 	for _, setting := range []struct {
@@ -116,6 +120,9 @@ func (c *Config) resolveDefaults() error {
 		if setting.value < minimumSize {
 			return fmt.Errorf("%s is %d bytes, the minimum is %d", setting.name, setting.value, minimumSize)
 		}
+	}
+	if c.PurgeInterval < time.Second {
+		return fmt.Errorf("purge-interval is %s, the minimum is 1s", c.PurgeInterval)
 	}
 	if c.MemtableBudget > c.MemoryBudget/2 {
 		return fmt.Errorf("memtable-budget %d is more than half of memory-budget %d", c.MemtableBudget, c.MemoryBudget)

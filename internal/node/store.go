@@ -136,6 +136,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	s.startJob(s.monitorSpace)
 	s.startJob(func() { s.repairs.Run(s.ctx) })
 	s.startJob(s.clearTailLoss)
+	s.startJob(s.runPurger)
 	for _, w := range s.workers {
 		s.jobs.Go(w.run)
 	}

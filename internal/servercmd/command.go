@@ -126,6 +126,7 @@ func (o *serverOptions) addFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.cpuCount, "cpus", 0, "cores to use (0: all)")
 	flags.DurationVar(&config.Cluster.ReplacementDelay, "replacement-delay", cluster.DefaultReplacementDelay, "downtime after which a node's replicas are rebuilt elsewhere")
 	flags.DurationVar(&config.Cluster.ScrubInterval, "scrub-interval", cluster.DefaultScrubInterval, "duration of one comparison of all replicas (negative: off)")
+	flags.DurationVar(&config.Node.PurgeInterval, "purge-interval", node.DefaultPurgeInterval, "the values of an erased partition leave the files within two such intervals")
 	flags.TextVar(&o.logLevel, "log-level", slog.LevelInfo, "`level` of the messages on standard error: debug, info, warn or error")
 	flags.BoolVar(&o.logsJSON, "log-json", false, "write messages as JSON Lines")
 }

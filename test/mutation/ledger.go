@@ -40,6 +40,21 @@ var ledgerMutations = []mutation{
 		tests:        []testName{{"internal/testkit/sim", "TestSimulation_FinishesAnErasureWhoseLeaderCrashes"}},
 	},
 	{
+		name:         "purge_ignores_removed_replicas",
+		replacements: []replacement{{"internal/node/purge_host.go", "purge.Position{RemovedReplicaID: replicaID}", "purge.Position{RemovedReplicaID: 0 * replicaID}"}},
+		tests:        []testName{{"internal/testkit/sim", "TestPurge_KeepsItsBoundAfterAPowerLossAMoveAndASession"}},
+	},
+	{
+		name:         "purge_ignores_sessions",
+		replacements: []replacement{{"internal/kv/erasure.go", ", s.sessions.getLastExpiry())", ")"}},
+		tests:        []testName{{"internal/testkit/sim", "TestPurge_KeepsItsBoundAfterAPowerLossAMoveAndASession"}},
+	},
+	{
+		name:         "purge_keeps_tables",
+		replacements: []replacement{{"internal/node/purge_host.go", "h.engine.Purge(ctx, keyspace.GetSpan(shard, h.shardCount))", "h.engine.CheckIntact(keyspace.GetSpan(shard, h.shardCount).Shard)"}},
+		tests:        []testName{{"internal/testkit/sim", "TestPurge_KeepsItsBoundAfterAPowerLossAMoveAndASession"}},
+	},
+	{
 		name:         "on_expiry_runs_during_erasure",
 		replacements: []replacement{{"internal/kv/expiry.go", " && !e.erasures.containsKey(key)", ""}},
 		tests:        []testName{{"internal/kv", "TestErasure_RunsNoOnExpiryAndLeavesNoRecord"}},

@@ -44,6 +44,8 @@ const (
 	ClockLeadsName = "clock-leads"
 	// StoredTimeName holds a storedTimePayload.
 	StoredTimeName = "cluster-time"
+	// PurgeName holds the progress of package purge.
+	PurgeName = "purge"
 	// discardName exists while a store is being created or erased. A start that
 	// finds it deletes the store, which makes both steps atomic. It lists the store IDs that may be erased.
 	discardName = "discard"

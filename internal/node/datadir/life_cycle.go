@@ -100,7 +100,8 @@ func (d Directory) eraseStore() error {
 		return err
 	}
 	if err := d.removeFiles(identityName, topologyName, identityName+disk.CopySuffix, topologyName+disk.CopySuffix,
-		identityName+disk.TemporarySuffix, topologyName+disk.TemporarySuffix, damagedName, ClockLeadsName, StoredTimeName, formerNodesName); err != nil {
+		identityName+disk.TemporarySuffix, topologyName+disk.TemporarySuffix, damagedName, ClockLeadsName, StoredTimeName, formerNodesName,
+		PurgeName, PurgeName+disk.TemporarySuffix); err != nil {
 		return err
 	}
 	return d.removeFiles(discardName)

@@ -81,6 +81,7 @@ func (c *erasedCustomer) runErasure() {
 
 func TestSimulation_ErasesEachPartitionAtomicallyAndOnceUnderFaults(t *testing.T) {
 	runWithFaultSeeds(t, func(t *testing.T, options options, random *rand.Rand) {
+		options.purgeInterval = 2 * time.Second
 		runSimulation(t, options, func(s *simulation) {
 			defer s.startLoadSchedule()()
 			ctx, cancel := context.WithCancel(s.ctx)

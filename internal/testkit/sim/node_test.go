@@ -156,7 +156,7 @@ func (n *simNode) newConfig(current *process) daemon.Config {
 			LogReplayBudget: options.replayBudget, LogRetentionBudget: options.retentionBudget,
 			SnapshotRate: options.snapshotRate, ChecksumRate: options.snapshotRate,
 			BackupLocation: options.backupLocation, BackupFS: options.backupFS,
-			WorkerCount: options.workerCount, EngineTuning: options.engineTuning,
+			WorkerCount: options.workerCount, EngineTuning: options.engineTuning, PurgeInterval: options.purgeInterval,
 			HoldFlush: func(shard uint32) bool {
 				// This runs on a worker, so a sleep acts like a descheduled thread.
 				time.Sleep(time.Duration(n.nextWorkerDelay.Swap(0)) + n.drawLatency(time.Duration(n.maxWorkerDelay.Load())))

@@ -68,6 +68,7 @@ type options struct {
 	replayBudget, retentionBudget       int64
 	snapshotRate                        int64 // also of checksums
 	replacementDelay, scrubInterval     time.Duration
+	purgeInterval                       time.Duration
 	maxLogLatency, maxTableLatency      time.Duration
 	loadedTime                          time.Duration
 	keepsMarkers, checksLogBudgets      bool

@@ -1,0 +1,65 @@
+package sim
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// findValue returns the files that contain value.
+func (s *simulation) findValue(value string) (paths []string) {
+	for _, machine := range s.nodes {
+		copied := machine.getDisk().Clone()
+		fs := copied.Mount()
+		for _, listed := range copied.ListFiles() {
+			file, err := fs.Open(listed.Path)
+			require.NoError(s.t, err)
+			content, err := io.ReadAll(file)
+			require.NoError(s.t, err)
+			require.NoError(s.t, file.Close())
+			if bytes.Contains(content, []byte(value)) {
+				paths = append(paths, fmt.Sprint(machine.host, ":", listed.Path))
+			}
+		}
+	}
+	return paths
+}
+
+func TestPurge_KeepsItsBoundAfterAPowerLossAMoveAndASession(t *testing.T) {
+	const interval, copyTime, sessionLifetime = 20 * time.Second, 5 * time.Second, 2*time.Minute + 10*time.Second
+	options := newSpareNodeOptions()
+	options.purgeInterval = interval
+	runIdleCluster(t, options, func(s *simulation) {
+		s.createWorkload()
+		key, stored, returned := s.getKey(testedShard, "customer"), rand.Text(), rand.Text()
+		s.applyRequest(newPut(key, returned))
+		// This client sends no further write, which would drop the result from its session.
+		_, err := s.clients[1].Transact(s.ctx, []client.Operation{client.Get(string(key)), client.Put(string(key), []byte(stored))})
+		require.NoError(s.t, err)
+		time.Sleep(time.Second)
+		require.Len(s.t, s.findValue(stored), options.replicaCount)
+		drained := s.monitor.findLatestLeader(testedShard)
+		s.drainAndWait(drained)
+
+		s.applyRequest(newRequest(&onelogv1.Operation{Type: request.Erase, Key: key}))
+		erasureTime := time.Now()
+		time.Sleep(interval / 2)
+		s.crashNodes(simdisk.PowerLoss, s.nodes...)
+		s.startNodes()
+		time.Sleep(time.Until(erasureTime.Add(2*interval + copyTime)))
+		require.Empty(s.t, s.findValue(stored))
+		time.Sleep(sessionLifetime)
+		require.Empty(s.t, s.findValue(returned))
+		require.NoError(s.t, s.addNodes(recoveryTimeout, drained.getClientAddress()))
+	})
+}
