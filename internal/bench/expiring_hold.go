@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -20,7 +21,7 @@ import (
 // The model has the refund pending from the start. It is due once the flow has ended with the hold in place.
 //
 // No request reads a hold, because that would run its refund. Instead a sample of the abandoned holds also put a
-// receipt in their on_expiry. The expiry time of a receipt, less its TTL, is the store's time of the refund.
+// receipt in their on_expiry. The expiry time of a receipt, less its lifetime, is the store's time of the refund.
 const (
 	// Of holdCycleCount holds, one is abandoned and one is voided.
 	holdCycleCount = 10
@@ -126,6 +127,11 @@ func (m *model) settleRefunds() {
 	}
 }
 
+// getLifetime adds to ttl the margin that a store with equal clocks gives it.
+func getLifetime(ttl time.Duration) time.Duration {
+	return ttl + time.Duration(new(clock.Bounds).GetTTLMargin(uint64(ttl.Milliseconds())))*time.Millisecond
+}
+
 // verifyReceipts measures the delay of the sampled refunds, all of which have run.
 func (l *Load) verifyReceipts(ctx context.Context, result *Verification) error {
 	holds := l.model.abandonedHolds.elements
@@ -134,7 +140,7 @@ func (l *Load) verifyReceipts(ctx context.Context, result *Verification) error {
 	err := l.runBatch(ctx, "verify receipts", len(holds), func(index int) batchItem {
 		h := &holds[index]
 		return l.newCheckedRead(l.dataset.appendReceiptKey(newKeyBuffer(), h.rank, h.stamp), func(actual *onelogv1.Result) error {
-			delay := time.Duration(int64(actual.ExpiresAtMs-h.expiresAtMs))*time.Millisecond - receiptTTL
+			delay := time.Duration(int64(actual.ExpiresAtMs-h.expiresAtMs))*time.Millisecond - getLifetime(receiptTTL)
 			if actual.Version == 0 {
 				return fmt.Errorf("absent, expected it from the on_expiry of a hold with expires_at_ms %d", h.expiresAtMs)
 			} else if delay < 0 {

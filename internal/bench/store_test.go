@@ -169,7 +169,7 @@ func (s *memoryStore) executeOperation(operation *onelogv1.Operation) (*onelogv1
 			return new(onelogv1.Result), true
 		}
 		if operation.TtlMs != 0 {
-			next.expiresAt = time.Now().Add(s.timeOffset + time.Duration(operation.TtlMs)*time.Millisecond)
+			next.expiresAt = time.Now().Add(s.timeOffset + getLifetime(time.Duration(operation.TtlMs)*time.Millisecond))
 		}
 	}
 	s.lastVersion++
