@@ -69,6 +69,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | performance | [The services workload](services-workload.md) | current |
 | recovery | [Recovery from a lost majority](recover.md) | current |
 | recovery | [`recover` no longer declares a silent node lost](smaller-recover.md) | current |
+| recovery | [`on_expiry` and presumed abort wait while the data may be incomplete](suspended-expiry.md) | current |
 | retries | [A retry that outlasts the retention](retry-deadline.md) | current |
 | retries | [Session responses that do not fit in memory](session-records.md) | current |
 | security | [Roles in certificates, checked at the first node](authorization.md) | current |
@@ -80,6 +81,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | storage | [Ingestion against conventional batches, and level sizing](engine-compaction.md) | current |
 | storage | [The cost of a lookup](engine-lookups.md) | current |
 | storage | [Running Pebble without a WAL, and without letting it end the process](engine-pebble.md) | current |
+| storage | [Erasing a partition](erasure.md) | current |
 | storage | [The log's bytes, its growth and its budgets](log-bytes.md) | current |
 | storage | [Log store: the index and catch-up reads](log-reads.md) | current |
 | storage | [Log store: recovery, truncation and moving entries aside](log-recovery.md) | current |
