@@ -16,6 +16,7 @@ const (
 	// callFormatVersion is the first format version whose nodes all accept a connection for calls.
 	callFormatVersion    = 5
 	sharedTimeoutDivisor = 16
+	silentBudgetDivisor  = 4
 )
 
 // CallSender delivers a validated request of class to the leader of a data shard, until the deadline of ctx.
@@ -52,7 +53,8 @@ type pendingCall struct {
 	worker *worker
 	source *shard.Shard
 	call   *shard.Call
-	// size is the call's charge for target, or 0 if it has none.
+	// size is the call's charge for target. budget is nil if it has none.
+	budget   *callBudget
 	target   uint32
 	size     int
 	response *onelogv1.Response
@@ -61,7 +63,11 @@ type pendingCall struct {
 // callQueue collects the calls of a worker's cycle, so that those to one node leave in one batch.
 type callQueue struct {
 	budgets [request.ClassCount]callBudget
-	unsent  []*pendingCall
+	// silentShards have answered no call since one has timed out. Calls of request.ClassParticipant to them
+	// use silentBudget, so the transactions of a copyset without a majority take no room from others.
+	silentShards map[uint32]bool
+	silentBudget callBudget
+	unsent       []*pendingCall
 	// ctx serves the calls with timeout that start before renewalTime of worker.now. A context per call would cost a timer each.
 	ctx         context.Context
 	timeout     time.Duration
@@ -71,8 +77,8 @@ type callQueue struct {
 // Call implements shard.Host. Every response, also a refusal by this node, passes through the inbox.
 func (w *worker) Call(r *shard.Shard, call *shard.Call) {
 	pending := &pendingCall{worker: w, source: r, call: call}
-	var failure *onelogv1.Error
-	if pending.target, pending.size, failure = w.admitCall(call); failure != nil {
+	failure := w.admitCall(pending)
+	if failure != nil {
 		pending.postResponse(request.NewRefusal(call.Request.Id, failure))
 		return
 	}
@@ -111,35 +117,56 @@ func (c *pendingCall) postResponse(response *onelogv1.Response) {
 }
 
 func (w *worker) resumeCall(pending *pendingCall) {
-	if pending.size != 0 {
-		w.calls.budgets[pending.call.Class].releaseBytes(pending.target, pending.size)
+	if pending.budget != nil {
+		pending.budget.releaseBytes(pending.target, pending.size)
+		w.calls.recordResponse(pending.target, pending.response.Error)
 	}
 	pending.source.ResumeCall(pending.call, pending.response)
 	w.markShardDirty(pending.source.GetShard())
 }
 
-// admitCall returns the shard that a call goes to, and its charge.
-func (w *worker) admitCall(call *shard.Call) (target uint32, size int, failure *onelogv1.Error) {
+func (q *callQueue) recordResponse(target uint32, failure *onelogv1.Error) {
+	if failure.GetCode() != onelogv1.ErrorCode_ERROR_CODE_TIMEOUT || failure.Reason == request.ReasonKeyLocked {
+		delete(q.silentShards, target)
+		return
+	}
+	if q.silentShards == nil {
+		q.silentShards = map[uint32]bool{}
+	}
+	q.silentShards[target] = true
+}
+
+// admitCall finds the shard that a call goes to, and charges it.
+func (w *worker) admitCall(pending *pendingCall) (failure *onelogv1.Error) {
 	if version := w.GetFormatVersion(); version < callFormatVersion {
-		return 0, 0, request.NewError(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		return request.NewError(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"a request across shards needs format version %d, and the cluster has %d: finish the upgrade", callFormatVersion, version)
 	}
-	message := call.Request
+	message, class := pending.call.Request, pending.call.Class
 	// The operations of a step were validated with their transaction.
 	slot := uint16(message.Step.GetSlot())
 	if message.Step == nil {
 		if slot, failure = request.Validate(message); failure != nil {
-			return 0, 0, failure
+			return failure
 		}
 	}
-	message.MaxResultSize = max(message.MaxResultSize, request.SmallResultSize)
-	// The request is held in both its forms.
-	target, size = keyspace.GetShard(slot, w.store.shardCount), taskOverhead+2*message.SizeVT()+int(message.MaxResultSize)
-	isAcquired := w.calls.budgets[call.Class].tryAcquire(target, size, w.queueLimit/shardClassDivisor)
-	if !isAcquired {
-		return 0, 0, request.NewRefusalError(request.ReasonWorkerLimit, fmt.Sprintf("the node has too many unanswered calls to shard %d", target))
+	resultSize := len(message.Operations) * request.ResultOverhead
+	if request.MayHaveLargeResults(message) {
+		message.MaxResultSize = max(message.MaxResultSize, request.SmallResultSize)
+		resultSize = int(message.MaxResultSize)
 	}
-	return target, size, nil
+	// The request is held in both its forms.
+	target, size := keyspace.GetShard(slot, w.store.shardCount), taskOverhead+2*message.SizeVT()+resultSize
+	budget, limit, reason := &w.calls.budgets[class], w.queueLimit/shardClassDivisor, request.ReasonWorkerLimit
+	if class == request.ClassParticipant && w.calls.silentShards[target] {
+		budget, limit, reason = &w.calls.silentBudget, limit/silentBudgetDivisor, request.ReasonShardLimit
+	}
+	isAcquired := budget.tryAcquire(target, size, limit)
+	if !isAcquired {
+		return request.NewRefusalError(reason, fmt.Sprintf("the node has too many unanswered calls to shard %d", target))
+	}
+	pending.budget, pending.target, pending.size = budget, target, size
+	return nil
 }
 
 // ExecuteCall makes this node's leader of source start a call, and waits for the response. The simulation uses it.

@@ -108,8 +108,17 @@ func (e *exchange) leaveController(response *onelogv1.Response) {
 	} else if request.IsTransient(response) {
 		result = admission.ResultRedirected
 	}
-	e.controller.FinishRequest(e.countedShard, result, e.batch.readAt, e.batch.server.getUptime())
-	e.controller = nil
+	e.finishCount(result)
+}
+
+// ObserveLongWait implements shard.WaitObserver.
+func (e *exchange) ObserveLongWait() { e.finishCount(admission.ResultRedirected) }
+
+func (e *exchange) finishCount(result admission.Result) {
+	if e.controller != nil {
+		e.controller.FinishRequest(e.countedShard, result, e.batch.readAt, e.batch.server.getUptime())
+		e.controller = nil
+	}
 }
 
 func (c *caller) recordShed(batch *onelogv1.RequestBatch, now time.Duration) {

@@ -9,6 +9,13 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
+// WaitObserver is a Sink that counts its tasks as load.
+type WaitObserver interface {
+	// ObserveLongWait precedes Reply at most once, on the same goroutine. The task waits for
+	// another shard or for its transaction, so no refusal of other requests would speed it up.
+	ObserveLongWait()
+}
+
 // transactionHost implements txn.Host, and keeps those methods from the shard's callers.
 type transactionHost struct{ *Shard }
 
@@ -99,7 +106,20 @@ func (s *Shard) beginAttempt(task *Task) {
 }
 
 func (s *Shard) hasWaitedTooLong(task *Task) bool {
-	return s.host.GetElapsedMilli()-task.ArrivedAt > txn.MaxWaitMs
+	limitMs := int64(txn.MaxWaitMs)
+	if task.Request.Step != nil {
+		limitMs = txn.MaxStepWaitMs
+	}
+	return s.host.GetElapsedMilli()-task.ArrivedAt > limitMs
+}
+
+// reportLongWait tells the sink of a task that waits for a lock or for another shard, if it has done so for a tick.
+func (t *Task) reportLongWait() {
+	if t.waitTickCount = min(t.waitTickCount+1, 3); t.waitTickCount == 2 {
+		if observer, ok := t.Sink.(WaitObserver); ok {
+			observer.ObserveLongWait()
+		}
+	}
 }
 
 // startRead runs on a ready leader.
@@ -176,12 +196,19 @@ func (s *Shard) tickTransactions() (isBusy bool) {
 	now, locks := s.host.GetElapsedMilli(), l.participant.Locks
 	for _, waiter := range locks.TakeParked(func(waiter *lock.Waiter) bool {
 		task := waiter.Owner.(*Task)
+		task.reportLongWait()
 		return task.hasCallerLeft(now) || s.hasWaitedTooLong(task)
 	}) {
 		if task := waiter.Owner.(*Task); task.hasCallerLeft(now) {
 			s.dropTask(task)
 		} else {
 			s.refuseTask(task, request.ReasonKeyLocked, "an undecided transaction holds a key of the request in shard %d: see onelog status")
+		}
+		isBusy = true
+	}
+	for t := range l.coordinator.ListAttempts() {
+		if !t.HasVotes() {
+			t.Owner.(*Task).reportLongWait()
 		}
 		isBusy = true
 	}

@@ -2,6 +2,8 @@ package txn
 
 import (
 	"fmt"
+	"iter"
+	"maps"
 	"math/rand/v2"
 
 	"github.com/dorellpay/onelog/internal/request"
@@ -134,10 +136,12 @@ func isValidVote(vote *onelogv1.Response, operationCount int) bool {
 }
 
 // newParticipantRefusal hides the other shard's reason, which a client would take for the state of the home.
+// It keeps those that last, after which a client repeats a request only a few times.
 func newParticipantRefusal(shard uint32, failure *onelogv1.Error) *onelogv1.Response {
 	reason := request.ReasonParticipantFailed
-	if failure.GetReason() == request.ReasonDiskFull {
-		reason = request.ReasonDiskFull
+	switch failure.GetReason() {
+	case request.ReasonDiskFull, request.ReasonShardLimit, request.ReasonKeyLocked:
+		reason = failure.Reason
 	}
 	return request.NewRefusal(0, request.NewRefusalError(reason, fmt.Sprintf("shard %d has not evaluated its part: %s", shard, failure.GetMessage())))
 }
@@ -253,6 +257,9 @@ func (c *Coordinator) woundAttempt(t *Transaction) {
 		c.repeatAttempt(t)
 	}
 }
+
+// ListAttempts returns the transactions that have an attempt, in any order.
+func (c *Coordinator) ListAttempts() iter.Seq[*Transaction] { return maps.Values(c.attempts) }
 
 // Close ends the term, and with it every attempt. It returns the transactions that belong to the Coordinator.
 func (c *Coordinator) Close() (owned []*Transaction) {

@@ -18,6 +18,8 @@ const (
 	CallTimeout = time.Second
 	// MaxWaitMs is the time after its arrival from which a request starts no attempt, and waits for no lock.
 	MaxWaitMs = 2000
+	// MaxStepWaitMs replaces MaxWaitMs for a step, so that its sender can tell a locked key from a shard without a leader.
+	MaxStepWaitMs = 800
 )
 
 // Caller sends steps, under the rules of shard.Call.

@@ -144,6 +144,11 @@ var transactionMutations = []mutation{
 		tests:        []testName{contentionTest},
 	},
 	{
+		name:         "wait_for_another_shard_counts_as_load",
+		replacements: []replacement{{"internal/shard/transaction.go", "observer.ObserveLongWait()", "_ = observer"}},
+		tests:        []testName{nameSimulationTest("TestTransactions_WithACopysetWithoutAMajorityDelayNoOthers")},
+	},
+	{
 		name:         "client_may_send_steps",
 		replacements: []replacement{{"internal/server/admission.go", "if e.message.Step != nil &&", "if false &&"}},
 		tests:        []testName{transactionAPITest},

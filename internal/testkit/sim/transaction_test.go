@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 
@@ -129,6 +130,17 @@ func TestTransaction_AppliesOnceAfterACrashOfEitherShardAtEveryStep(t *testing.T
 			response := call.deliver()
 			return func() { call.answer(response) }
 		},
+		"answered to stalled disks": func(call *stepCall) func() {
+			response := call.deliver()
+			for _, machine := range call.source.simulation.nodes {
+				if findReplica(machine.requireStatus(), call.shard) == nil {
+					machine.stallDisk(settleTime, isLogFile)
+				}
+			}
+			call.answer(response)
+			time.Sleep(settleTime / 2)
+			return func() {}
+		},
 		"answered": func(call *stepCall) func() { call.answer(call.deliver()); return func() {} },
 		"just after answers": func(call *stepCall) func() {
 			call.answer(call.deliver())
@@ -236,12 +248,13 @@ func TestTransaction_SharesACounterInEscrowUntilItsFloorIsInDoubt(t *testing.T) 
 		waitForFirst := startDebit(6)
 		prepare := waitForPrepare()
 		vote := prepare.deliver()
+		p.requireOutcome(request.Applied, startDebit(2)())
+		p.requireOutcome(request.ConditionFailed, startDebit(11)())
 		// The next leader knows the floor from the log.
 		leader := p.monitor.findLatestLeader(p.remoteShard)
 		leader.crashProcess(simdisk.ProcessCrash)
 		p.applyRequest(newPut(p.getKey(p.remoteShard, "other"), ""))
-		p.requireOutcome(request.Applied, startDebit(3)())
-		p.requireOutcome(request.ConditionFailed, startDebit(11)())
+		p.requireOutcome(request.Applied, p.startRequest(newDelta(p.remoteKey, -1))())
 		// This one has no floor, but would break that of the first.
 		waitForFee := p.startRequest(newDelta(p.remoteKey, -2))
 		time.Sleep(settleTime)
@@ -389,5 +402,28 @@ func TestTransaction_IsRefusedAtAFullDiskButCompletesItsCommit(t *testing.T) {
 		p.requireTransferred(5)
 		require.Equal(p.t, request.ReasonDiskFull, p.startTransfer(1)().Error.GetReason())
 		p.requireTransferred(5)
+	})
+}
+
+func TestTransactions_WithACopysetWithoutAMajorityDelayNoOthers(t *testing.T) {
+	const transfersPerTick, tickCount = 15, 400
+	runShardPair(t, func(p *shardPair) {
+		p.crashNodes(simdisk.ProcessCrash, p.remoteNodes...)
+		stopProbes := p.startProbes(p.shard)
+		var group sync.WaitGroup
+		for tick := range tickCount {
+			for index := range transfersPerTick {
+				key := fmt.Appendf(nil, "%s%d/%d", p.homeKey, tick, index)
+				transfer := &onelogv1.Request{Operations: []*onelogv1.Operation{newDelta(key, -1), newDelta(p.remoteKey, 1)}}
+				group.Go(func() {
+					if response := p.sendThroughClient(transfer, 3*time.Second); response.Error == nil {
+						p.reportViolation("a transfer has ended without its participant: %v", response)
+					}
+				})
+			}
+			time.Sleep(10 * time.Millisecond)
+		}
+		p.requireLatency(stopProbes(), normalLatencyLimit)
+		group.Wait()
 	})
 }
