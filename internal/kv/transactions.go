@@ -54,27 +54,24 @@ func newTransactionTable(applied *nodev1.AppliedState) transactionTable {
 // applyTransactionEffect takes an effect with one of the four tags of transactions.
 func (s *State) applyTransactionEffect(next *effect) error {
 	t := &s.transactions
-	var wasPresent bool
-	var decision []byte
+	previousCount, expectedChange := len(t.intents)+len(t.decisions), 1
 	switch next.tag {
 	case tagIntent:
-		_, wasPresent = t.intents[next.attemptID]
 		t.intents[next.attemptID] = storedIntent{next.lastVersion, s.time.Deadline, bytes.Clone(next.message)}
 		s.lastVersion = max(s.lastVersion, next.lastVersion)
 	case tagResolution:
-		_, wasPresent = t.intents[next.attemptID]
 		delete(t.intents, next.attemptID)
-		delete(t.decoded, next.attemptID)
+		if expectedChange = -1; len(t.decoded) > 0 {
+			delete(t.decoded, next.attemptID)
+		}
 	case tagDecision:
-		_, wasPresent = t.decisions[next.attemptID]
 		t.decisions[next.attemptID], t.decisionSize = bytes.Clone(next.message), t.decisionSize+storedOverhead+len(next.message)
 	default:
-		decision, wasPresent = t.decisions[next.attemptID]
-		t.decisionSize -= storedOverhead + len(decision)
+		t.decisionSize, expectedChange = t.decisionSize-storedOverhead-len(t.decisions[next.attemptID]), -1
 		delete(t.decisions, next.attemptID)
 	}
-	if isRemoval := next.tag == tagResolution || next.tag == tagNoDecision; wasPresent != isRemoval {
-		return fmt.Errorf("tag %d names attempt %016x, whose presence is %t, expected %t", next.tag, next.attemptID, wasPresent, isRemoval)
+	if len(t.intents)+len(t.decisions) != previousCount+expectedChange {
+		return fmt.Errorf("tag %d names attempt %016x, whose presence is %t, expected the opposite", next.tag, next.attemptID, expectedChange > 0)
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/txn"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -55,4 +56,29 @@ func TestRead_FindsAnIntentWhoseCommitIsOnlyProposed(t *testing.T) {
 		}
 	}
 	require.Len(t, g.hosts[1].responses, 2)
+}
+
+type countingObserver struct {
+	Sink
+	waitCount int
+}
+
+func (o *countingObserver) ObserveLongWait() { o.waitCount++ }
+
+func TestRead_OfALockedKeyIsReportedOnceAsNoLoadAndThenRefused(t *testing.T) {
+	g, leader := newLedGroup(t)
+	g.submitOperation("old")
+	g.submitStep(request.Prepare, 0, newTestTask("new").Request.Operations...)
+	g.runUntilIdle(connectAll)
+	read, observer := newTestTask(""), &countingObserver{}
+	read.Sink, g.hosts[1].responses = observer, nil
+	leader.SubmitTask(read)
+	leader.StartTasks(testQuotaBytes)
+	for _, expectedCount := range []int{0, 1, 1, 1} {
+		leader.Tick()
+		require.Equal(t, expectedCount, observer.waitCount)
+	}
+	g.elapsedMilli += txn.MaxWaitMs + 1
+	leader.Tick()
+	require.Equal(t, request.ReasonKeyLocked, g.requireResponse(request.NotApplied).Error.Reason)
 }

@@ -146,7 +146,7 @@ var transactionMutations = []mutation{
 	{
 		name:         "wait_for_another_shard_counts_as_load",
 		replacements: []replacement{{"internal/shard/transaction.go", "observer.ObserveLongWait()", "_ = observer"}},
-		tests:        []testName{nameSimulationTest("TestTransactions_WithACopysetWithoutAMajorityDelayNoOthers")},
+		tests:        []testName{{"internal/shard", "TestRead_OfALockedKeyIsReportedOnceAsNoLoadAndThenRefused"}},
 	},
 	{
 		name:         "client_may_send_steps",

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -406,24 +407,30 @@ func TestTransaction_IsRefusedAtAFullDiskButCompletesItsCommit(t *testing.T) {
 }
 
 func TestTransactions_WithACopysetWithoutAMajorityDelayNoOthers(t *testing.T) {
-	const transfersPerTick, tickCount = 15, 400
+	const transfersPerTick, tickCount, healthyTickCount = 10, 600, 200
 	runShardPair(t, func(p *shardPair) {
-		p.crashNodes(simdisk.ProcessCrash, p.remoteNodes...)
 		stopProbes := p.startProbes(p.shard)
 		var group sync.WaitGroup
+		var failureCount atomic.Int64
 		for tick := range tickCount {
+			if tick == healthyTickCount {
+				p.crashNodes(simdisk.ProcessCrash, p.remoteNodes...)
+			}
 			for index := range transfersPerTick {
-				key := fmt.Appendf(nil, "%s%d/%d", p.homeKey, tick, index)
-				transfer := &onelogv1.Request{Operations: []*onelogv1.Operation{newDelta(key, -1), newDelta(p.remoteKey, 1)}}
-				group.Go(func() {
-					if response := p.sendThroughClient(transfer, 3*time.Second); response.Error == nil {
-						p.reportViolation("a transfer has ended without its participant: %v", response)
-					}
-				})
+				operations := []*onelogv1.Operation{newDelta(p.getKey(p.shard, fmt.Sprint(tick, index)), -1), newDelta(p.remoteKey, 1)}
+				group.Go(func() { p.sendThroughClient(&onelogv1.Request{Operations: operations}, 3*time.Second) })
+				if index%4 == 0 {
+					group.Go(func() {
+						if p.sendThroughClient(&onelogv1.Request{Operations: operations[:1]}, normalLatencyLimit).Error != nil {
+							failureCount.Add(1)
+						}
+					})
+				}
 			}
 			time.Sleep(10 * time.Millisecond)
 		}
 		p.requireLatency(stopProbes(), normalLatencyLimit)
 		group.Wait()
+		require.Zero(p.t, failureCount.Load())
 	})
 }
