@@ -97,6 +97,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | time | [Each node stores cluster time](stored-cluster-time.md) | current |
 | time | [Time under wrong clocks](time.md) | current |
 | time | [Every TTL starts at the latest clock](ttl-starts-at-latest-clock.md) | current |
+| transactions | [The home commits last, and only increments without a result share a counter](transactions-across-shards.md) | current |
 | upgrade | [A rolling upgrade starts only from the previous release](one-upgrade-path.md) | current |
 
 ## Measurements
