@@ -11,11 +11,18 @@ const (
 	// updateInterval is half of a Limiter's window.
 	updateInterval = (windowMs + 1) / 2 * time.Millisecond
 	// The limit for a client beyond its fair share, and for one within it, in percent of the Limiter's.
-	heavyLimitPercent, lightLimitPercent = 150, 200
+	heavyLimitPercent, lightLimitPercent = 150, 250
 	// A shard counts with at most 1/hotShardDivisor of the limit, and may itself have hotLimitPercent of the Limiter's.
 	hotShardDivisor, hotLimitPercent = 4, 125
+	// An interval with under 1/stallDivisor of the usual results is a stall, which counts for stallLifetime.
+	stallDivisor, stallLifetime = 3, time.Second
+	// After one, a queue that has recently been shorter than minStandingDelay is not limited.
+	// The mean delay of a queue is taken to be at most standingFactor times its minimum.
+	minStandingDelay, standingFactor = QueueDelay / 3, 2
 	// maxExpectedLatency bounds the wait of the requests that are admitted at the start of an overload.
 	maxExpectedLatency = 500 * time.Millisecond
+	// lateDelay is the longest burst that the sockets may hold without causing any shedding.
+	lateDelay = 400 * time.Millisecond
 	// QueueDelay is the time in sockets that counts as a queue.
 	QueueDelay = queueDelayMs * time.Millisecond
 	// A request that has waited for longer gets a lower limit, down to 1/lateLimitDivisor.
@@ -60,13 +67,15 @@ type shardLoad struct {
 // interval has the sums since the last update.
 type interval struct {
 	readCount, refusedCount, shedCount int
-	// lateCount counts the requests whose expected latency exceeds a quarter of their timeout, or overloadTime.
+	// lateCount counts the requests whose expected latency exceeds a quarter of their timeout, or lateDelay.
 	lateCount int
 	// requestCountSum is the sum of the requests in progress that each arrival has found.
 	requestCountSum int
 	// finishedCount includes servedCount and redirectedCount.
 	finishedCount, servedCount, redirectedCount int
 	duration, transitDelay, latency             time.Duration
+	// minLatency is the lowest latency of the served requests.
+	minLatency time.Duration
 }
 
 // Controller admits a node's reads, or its writes, from all clients and for all shards. See journal/node-admission.md.
@@ -100,10 +109,12 @@ type Controller struct {
 	overdueSince, overdueAt time.Duration
 	// meanLatency is that of the latest results, from their admission.
 	meanLatency time.Duration
+	// standingDelay is what every recent request has spent in the node's queues, or maxTransitDelay without a recent stall.
+	standingDelay, stalledAt time.Duration
 }
 
 // RecordShed counts the requests that client has refused itself.
-func (c *Controller) RecordShed(client *Client, count uint32, now time.Duration) {
+func (c *Controller) RecordShed(client *Client, count uint32, transitDelay, now time.Duration) {
 	if count == 0 {
 		return
 	}
@@ -112,7 +123,7 @@ func (c *Controller) RecordShed(client *Client, count uint32, now time.Duration)
 	c.updateLimits(now)
 	shedCount := int(min(count, maxShedCount))
 	c.current.shedCount += shedCount
-	c.share.recordDemand(client, shedCount, now)
+	c.share.recordDemand(client, shedCount, now-transitDelay, now)
 }
 
 // RecordOverdue counts a request whose timeout has passed before it was read. If that goes on, its client is asked to shed.
@@ -133,13 +144,13 @@ func (c *Controller) recordArrival(request Request, now time.Duration) (isLight 
 	c.updateLimits(now)
 	c.current.readCount++
 	c.current.transitDelay += min(request.TransitDelay, maxTransitDelay)
-	if request.TransitDelay+c.meanLatency > min(cmp.Or(request.Timeout/4, overloadTime), overloadTime) {
+	if request.TransitDelay+c.meanLatency > min(cmp.Or(request.Timeout/4, lateDelay), lateDelay) {
 		c.current.lateCount++
 	}
 	if c.limiter.HasBacklog() {
 		c.limiter.RecordTimeout(uint32(min(request.Timeout.Milliseconds(), math.MaxUint32)))
 	}
-	return c.share.recordDemand(request.Client, 1, now)
+	return c.share.recordDemand(request.Client, 1, now-request.TransitDelay, now)
 }
 
 // AdmitRequest reports whether the request may start.
@@ -181,11 +192,12 @@ func (c *Controller) IsShedding() bool {
 	return c.share.maxDemand != 0 && c.requestCount > 0
 }
 
-// getLimit returns 0 without overload. The lower limit for late requests leaves the CPU to the reading of sockets.
+// getLimit returns 0 without overload, and while the queue keeps draining: the requests in progress then wait for stalls of a disk,
+// which refusals do not shorten. The lower limit for late requests leaves the CPU to the reading of sockets.
 func (c *Controller) getLimit(request Request, isLight bool) int {
 	limit := c.limiter.GetLimit()
 	switch {
-	case limit == 0:
+	case limit == 0, c.standingDelay+request.TransitDelay < minStandingDelay:
 		return 0
 	case isLight:
 		return limit * lightLimitPercent / 100
@@ -228,7 +240,9 @@ func (c *Controller) FinishRequest(shard uint32, result Result, admittedAt, now 
 		c.sharedCount -= c.getSharedCount(load)
 		load.idleUpdateCount = 0
 		c.sharedCount += c.getSharedCount(load)
-		c.current.servedCount++
+		if c.current.servedCount++; c.current.servedCount == 1 || now-admittedAt < c.current.minLatency {
+			c.current.minLatency = now - admittedAt
+		}
 		c.current.latency += now - admittedAt
 		c.limiter.RecordResult((now - admittedAt).Milliseconds())
 	case ResultRedirected:
@@ -269,6 +283,7 @@ func (c *Controller) updateLimits(now time.Duration) {
 		return
 	}
 	c.sockets.addInterval(ended)
+	c.updateStandingDelay(ended, now)
 	if ended.servedCount > 0 {
 		c.meanLatency = ended.latency / time.Duration(ended.servedCount)
 	}
@@ -284,11 +299,28 @@ func (c *Controller) updateLimits(now time.Duration) {
 	if c.limiter.GetLimit() != 0 || c.sockets.isOverloaded || c.share.maxDemand != 0 {
 		queueDelay = ended.getMeanTransitDelay()
 	}
-	// The requests in progress count against the limit, and not by their latency, which a slow disk raises at any rate.
+	// A disk that is always slow raises the standing delay at any rate, and one that often stalls raises the requests in progress.
 	if limit := c.limiter.GetLimit(); limit != 0 && ended.readCount > 0 {
-		queueDelay += QueueDelay * time.Duration(ended.requestCountSum/ended.readCount) / time.Duration(limit)
+		baseLatency := time.Duration(c.limiter.baseLatencyMs) * time.Millisecond
+		latency := (baseLatency + QueueDelay) * time.Duration(ended.requestCountSum/ended.readCount) / time.Duration(limit)
+		queueDelay += min(max(latency-baseLatency, 0), standingFactor*c.standingDelay)
 	}
-	c.share.updateShare(ended, queueDelay, c.limiter.getBacklogRate(), c.sockets.isOverloaded)
+	c.share.updateShare(ended, queueDelay, c.limiter.getBacklogRate(), c.sockets.readShare)
+}
+
+// updateStandingDelay lets the requests in progress exceed the limit while commits often stall, unless they also queue.
+// A limit from the lowest latency would otherwise leave the node idle between the stalls.
+func (c *Controller) updateStandingDelay(ended interval, now time.Duration) {
+	if c.requestCount >= minBacklogCount && float64(stallDivisor*ended.finishedCount) < c.share.finishedRate*ended.duration.Seconds() {
+		c.stalledAt = now
+	}
+	minLatency, hasResults := c.sockets.getMinLatency()
+	switch {
+	case c.stalledAt == 0 || now-c.stalledAt > stallLifetime:
+		c.standingDelay = maxTransitDelay
+	case hasResults:
+		c.standingDelay = max(minLatency-time.Duration(c.limiter.baseLatencyMs)*time.Millisecond, 0)
+	}
 }
 
 // markStalledShards returns the number of requests in progress in the other shards.

@@ -11,6 +11,7 @@ import (
 
 const (
 	modelShardCount = 100
+	runMs           = 30
 	// nodeUnitsPerMs is the CPU of the model's node. Reading a request costs 1 unit, and executing it 2 more.
 	nodeUnitsPerMs, executionUnits = 60, 2
 	nodeCapacityPerMs              = nodeUnitsPerMs / (1 + executionUnits)
@@ -38,6 +39,8 @@ type nodeModel struct {
 	// commitDelay passes between an execution and its result.
 	commitDelay  time.Duration
 	speedPercent int
+	// No commit ends for stallMs after each runMs.
+	stallMs int
 	// The requests of the shards below stalledShardCount never finish.
 	stalledShardCount  uint32
 	unread, committing []nodeRequest
@@ -73,7 +76,7 @@ func (m *nodeModel) sendResponse(client *modelClient) {
 
 // readRequest returns its cost.
 func (m *nodeModel) readRequest(read nodeRequest) (units int) {
-	m.RecordShed(&read.client.Client, read.shedCount, m.now)
+	m.RecordShed(&read.client.Client, read.shedCount, m.now-read.sentAt, m.now)
 	request := Request{Client: &read.client.Client, Shard: read.shard, TransitDelay: m.now - read.sentAt, Timeout: m.timeout}
 	switch {
 	case request.TransitDelay > m.timeout:
@@ -101,7 +104,8 @@ func (m *nodeModel) runFor(durationMs, loadPercent int) nodeResult {
 		for units := nodeUnitsPerMs * m.speedPercent / 100; units > 0 && len(m.unread) > 0; m.unread = m.unread[1:] {
 			units -= m.readRequest(m.unread[0])
 		}
-		for ; m.speedPercent > 0 && len(m.committing) > 0 && m.now-m.committing[0].admittedAt >= m.commitDelay; m.committing = m.committing[1:] {
+		isStalled := m.stallMs > 0 && int(m.now.Milliseconds())%(m.stallMs+runMs) < m.stallMs
+		for ; m.speedPercent > 0 && !isStalled && len(m.committing) > 0 && m.now-m.committing[0].admittedAt >= m.commitDelay; m.committing = m.committing[1:] {
 			finished := m.committing[0]
 			m.FinishRequest(finished.shard, ResultServed, finished.admittedAt, m.now)
 			m.sendResponse(finished.client)
@@ -150,4 +154,18 @@ func TestController_RefusesNothingBecauseOfStalledShards(t *testing.T) {
 	m.runFor(3000, 50)
 	m.stalledShardCount = modelShardCount / 2
 	require.Zero(t, m.runFor(10_000, 50).refusedCount)
+}
+
+func TestController_KeepsGoodputWhileTheDiskOftenStalls(t *testing.T) {
+	for _, clientCount := range []int{1, 2000} {
+		m := newNodeModel(clientCount)
+		m.commitDelay = 2 * time.Millisecond
+		m.runFor(3000, 50)
+		m.runFor(3000, 300)
+		m.stallMs = 150
+		m.runFor(2000, 300)
+		during := m.runFor(4000, 300)
+		t.Logf("%d clients: goodput %d%%", clientCount, len(during.latencies)*100/(4000*nodeCapacityPerMs))
+		require.Greater(t, len(during.latencies), 4000*nodeCapacityPerMs*8/10, "%d clients", clientCount)
+	}
 }

@@ -21,16 +21,16 @@ const (
 	demandTime = 250 * time.Millisecond
 	// Clients are asked for surplusFactor times what the node finishes. The surplus keeps the
 	// node busy through their random variation, and lets the share grow when it has room.
-	surplusFactor = 1.12
+	surplusFactor = 1.08
 	// drainTime is the time in which the share is meant to empty the queue. A shorter one would oscillate.
 	drainTime = 220 * time.Millisecond
-	// maxShareStep bounds the factor by which one update raises the share, and is that by which it falls while the sockets are overloaded.
+	// maxShareStep bounds the factor by which one update raises the share.
 	// minDemand keeps it above 0.
 	maxShareStep, minDemand = 2, 0.1
 	// rateSampleCount is about the number of updates that the moving averages cover.
 	rateSampleCount = 8
-	// Each update without a refusal raises the share by growthIncrement more than the previous one, so it triples in 750 ms.
-	growthIncrement = 0.01
+	// Each update without a refusal raises the share by growthIncrement more than the previous one, so it triples in about a second.
+	growthIncrement = 0.005
 )
 
 // Client is one Controller's state for a stream, or for all unary callers together. The zero value is usable.
@@ -69,9 +69,10 @@ type fairShare struct {
 }
 
 // recordDemand counts requests of client, renews its ratio, and reports whether it is within a share that others exceed.
-func (s *fairShare) recordDemand(client *Client, count int, now time.Duration) (isLight bool) {
-	if elapsed := now - client.decayedAt; elapsed >= time.Millisecond {
-		client.demand, client.decayedAt = client.demand*math.Exp(-float64(elapsed)/float64(demandTime)), now
+// Demand is a rate in the time of sending, because a node that is behind reads only at its own rate.
+func (s *fairShare) recordDemand(client *Client, count int, sentAt, now time.Duration) (isLight bool) {
+	if elapsed := sentAt - client.decayedAt; elapsed >= time.Millisecond {
+		client.demand, client.decayedAt = client.demand*math.Exp(-float64(elapsed)/float64(demandTime)), sentAt
 	}
 	client.demand += float64(count)
 	ratio := 1.0
@@ -86,12 +87,16 @@ func (s *fairShare) recordDemand(client *Client, count int, now time.Duration) (
 // updateShare moves maxDemand to the value at which the clients send what the node finishes, plus the surplus. It uses
 // the allowed demand, not the requests that have arrived, so neither late nor ignored ratios make it oscillate.
 // Half of backlogRate holds while refusals or a stall leave the node no time to finish requests. queueDelay
-// lowers the value by up to half, so that the queue drains.
-func (s *fairShare) updateShare(ended interval, queueDelay time.Duration, backlogRate float64, hasSocketOverload bool) {
+// lowers the value by up to half, so that the queue drains. readShare is that of socketQueue.
+func (s *fairShare) updateShare(ended interval, queueDelay time.Duration, backlogRate, readShare float64) {
 	duration := ended.duration
-	allowedRate, highestDemand := s.allowedCount/duration.Seconds(), s.highestDemand
+	allowedRate, highestDemand := s.allowedCount/duration.Seconds()/readShare, s.highestDemand
 	s.allowedCount, s.highestDemand = 0, 0
-	s.finishedRate += (float64(ended.finishedCount)/duration.Seconds() - s.finishedRate) / rateSampleCount
+	// While clients shed and nothing is queued, a lower rate shows the share and not the capacity.
+	finishedRate := float64(ended.finishedCount) / duration.Seconds()
+	if s.maxDemand == 0 || queueDelay > QueueDelay/4 || finishedRate > s.finishedRate {
+		s.finishedRate += (finishedRate - s.finishedRate) / rateSampleCount
+	}
 	s.allowedRate += (allowedRate - s.allowedRate) / rateSampleCount
 	if allowedRate == 0 {
 		return
@@ -110,10 +115,6 @@ func (s *fairShare) updateShare(ended interval, queueDelay time.Duration, backlo
 	rate := max(s.finishedRate, backlogRate/2)
 	factor := max(surplusFactor-float64(queueDelay)/float64(drainTime), 0.5)
 	step := (factor*rate + math.Sqrt(rate/duration.Seconds())) / s.allowedRate
-	if hasSocketOverload {
-		// Most of the demand is unread, and so missing from allowedRate.
-		step = min(step, 1.0/maxShareStep)
-	}
 	if isCongested {
 		s.minGrowth = 0
 	} else {

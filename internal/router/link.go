@@ -22,9 +22,9 @@ import (
 const (
 	// A node that has sent nothing for pingDelay while a call depends on it is pinged. If it sends
 	// nothing for pingTimeout more, it is late, and after unusableTimeout it is unusable.
-	pingDelay       = 140 * time.Millisecond
-	pingTimeout     = 120 * time.Millisecond
-	unusableTimeout = time.Second - pingDelay
+	pingDelay, sheddingPingDelay = 140 * time.Millisecond, 500 * time.Millisecond
+	pingTimeout                  = 120 * time.Millisecond
+	unusableTimeout              = time.Second - pingDelay
 	// silenceTimeout later, its connection is replaced. After a partition, TCP's
 	// retransmission backoff would keep it silent for about as long again.
 	silenceTimeout = 1500 * time.Millisecond
@@ -166,9 +166,17 @@ func (l *link) enqueueAttempt(a attempt) {
 	}
 }
 
+// getPingDelay is longer for an overloaded node, whose load the pings of thousands of clients would raise by a quarter.
+func (l *link) getPingDelay() time.Duration {
+	if l.isShedding() {
+		return sheddingPingDelay
+	}
+	return pingDelay
+}
+
 // checkLiveness is called while a call waits for the started link. It does nothing for a nil link.
 func (l *link) checkLiveness(now time.Duration) {
-	if !l.isUsable() || now-time.Duration(l.receivedAt.Load()) < pingDelay {
+	if !l.isUsable() || now-time.Duration(l.receivedAt.Load()) < l.getPingDelay() {
 		return
 	}
 	pingedAt := l.pingedAt.Load()

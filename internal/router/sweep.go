@@ -126,7 +126,7 @@ func (s *shard) sweepCalls(next *call, idleLimit int, now time.Duration, ended [
 // checkAttempt withdraws an attempt that another node can take over.
 func (s *shard) checkAttempt(c *call, now time.Duration) {
 	waited := now - c.dispatchedAt
-	if waited >= pingDelay || c.link.pingedAt.Load() != 0 {
+	if waited >= c.link.getPingDelay() || c.link.pingedAt.Load() != 0 {
 		c.link.checkLiveness(now)
 		// If the standby has failed too, no push would come.
 		if c.link.pingedAt.Load() != 0 {

@@ -121,10 +121,14 @@ func (e *exchange) finishCount(result admission.Result) {
 	}
 }
 
-func (c *caller) recordShed(batch *onelogv1.RequestBatch, now time.Duration) {
-	c.server.controllers.reads.RecordShed(&c.flows.reads, batch.ShedReadCount, now)
-	c.server.controllers.hot.Controller.RecordShed(&c.flows.hot, batch.ShedHotCount, now)
-	c.server.controllers.writes.RecordShed(&c.flows.writes, batch.ShedWriteCount, now)
+func (c *caller) recordShed(batch *onelogv1.RequestBatch, sentAt, now time.Duration) {
+	if batch.ShedReadCount|batch.ShedWriteCount|batch.ShedHotCount == 0 {
+		return
+	}
+	delay := c.getSocketDelay(now - sentAt)
+	c.server.controllers.reads.RecordShed(&c.flows.reads, batch.ShedReadCount, delay, now)
+	c.server.controllers.hot.Controller.RecordShed(&c.flows.hot, batch.ShedHotCount, delay, now)
+	c.server.controllers.writes.RecordShed(&c.flows.writes, batch.ShedWriteCount, delay, now)
 }
 
 func (s *Server) advertiseShedding(batch *onelogv1.ResponseBatch, flows *clientFlows) {
