@@ -6,7 +6,7 @@ import (
 )
 
 // Pacing makes a loop with many active sockets poll at a fixed interval. Without it nearly every message wakes the
-// loop's thread, which costs the sender and the receiver more than the message does.
+// loop's thread, which costs the sender and the receiver more than the message does. See journal/cpu-per-request.md.
 //
 // A cycle that has served minPacedEventCount sockets is followed by a sleep that nothing interrupts, until
 // pollInterval after its start. So a socket waits for at most that long, and a saturated or an idle loop never sleeps.

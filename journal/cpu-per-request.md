@@ -1,0 +1,61 @@
+---
+kind: decision
+area: performance
+status: current
+---
+# Paced event loops in nodes and clients, and prefetches in followers
+
+## Problem
+
+`services` at 250,000 writes/s needed 20 cores in the servers and 9 in the generator, on a host with 32. It has 340,000 requests/s on 2,700
+connections, so 126 per connection and second, and no message carries two requests.
+
+## Method
+
+The *model* is one copyset with a ninth of that load and all 300 clients, on a busy Intel host. Two builds ran at the same time on the same
+cores, mostly under one `perf record`, because consecutive runs of one build differed by 20%. Each figure is one such pair, in µs per write
+unless stated. The model overstates the client, whose 300 sweep timers serve a ninth of the requests.
+
+## Roofline
+
+A write is 1.36 requests. The virtual machine has no hardware counters, so the misses are counted from the code.
+
+| Part | Unavoidable for each write | Floor, µs | Before, µs |
+|---|---|---|---|
+| Client sockets | 1.36 sends of 5 µs, with the receiver's TCP work, and as many receives of 1.2 | 8.5 | 13 |
+| Client scheduling | Nothing | 0 | 7 |
+| Client and generator | About 50 cache lines, of which 15 are in the state of one of 450,000 pairs of client and shard | 7 | 16 |
+| Leader sockets | The same calls | 8.5 | 11.5 |
+| Leader wakeups | One for each round of replication | 1 | 4.5 |
+| Leader | About 100 lines, of which 55 are new (3.5 KB in 14 allocations) and 25 come from another core | 14 | 28 |
+| Four followers | Each: 15 lines, three copies of 460 bytes, 1/50 of a sync of 100 µs, and 2.6 records to sort and flush | 18 | 28 |
+| Disk | 3,200 bytes, which is 800 MB/s | | |
+
+So the floor of this design is about 42 µs per write in the servers and 11.5 µs per request in the client. A wakeup of an idle core costs the
+sender about 3 µs and the receiver 5, which is more than the message.
+
+## Changes
+
+| Change | By itself | Decision |
+|---|---|---|
+| The client's sockets are on event loops that the process shares. A callback's next request leaves in the same cycle | Client per request 31.5 → 22.1 on four cores. With eight idle cores it was 49.7 before, and 28 on six after | Taken |
+| A loop with many active sockets polls every 0.4 ms, and wakes a worker once per cycle. A worker has two such loops, not three | Leader 47 → 42, and the client 23.0 → 21.9 per request | Taken |
+| Followers prefetch the groups of a batch, the entries and memtable slots of an apply, and the records of a flush | Their worker 18.1 → 15.5, their flush 8.7 → 6.7 | Taken |
+| `sendto` and `recvfrom` in place of `write` and `read` | Leader's calls 11.7 → 11.4, which is within the noise | Taken, because it also raises no `SIGPIPE` |
+| The leader prefetches five levels of each task and its shard | Start of tasks 7.6 → 7.2 | Not taken: 80 lines for 0.5% |
+| An entry's first allocation fits its request's values | 7.8 → 7.8 | Not taken |
+| Applies after 96 ms instead of 32, and lazy followers every 8 ms instead of 4 | Followers' worker 16.7 → 16.0 | Not taken: it delays failovers and follower reads |
+| All clients on the worker's own loop | Leader 37 → 31, but that one thread is then 86% busy | Not taken |
+| One client loop | Leader 42 → 42 | Not taken |
+| A poll interval of 0.6 or 0.8 ms | No difference to 0.3 or 0.4 | Not taken |
+| Replies end the loop's pause, through a futex | Leader 43 → 39, as without it | Not taken: a plain sleep is simpler |
+| The generator on one processor, with the old client | Client per request 32.8 → 19.1, and a p99 of the send delay of 13 ms | It showed what the scheduler costs |
+| `io_uring` | **Not built.** The entry into the kernel and the descriptor's lookup, which are all that a batch saves, are 2.5% of a leader. The rest of a send is TCP | |
+
+**Wrong guess:** that a leader waits for a few long chains of cache misses, which prefetches would overlap. Its profile has no function above 2%, and
+stayed as flat with them. **Wrong guess:** that wakeups were a third of a leader. They were a tenth.
+
+The shared loops favor a process with many clients, such as the generator. A process with one client loses the sender's goroutine and one
+read per response, but has too few sockets for pacing. A callback that blocks, which was never allowed, now delays other connections too.
+
+A new node also spends 7 to 10 µs per write on page faults, until its heap has reached the memory budget after about 20 s.
