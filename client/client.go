@@ -107,8 +107,9 @@ func (c *Client) Do(ctx context.Context, message *onelogv1.Request) *onelogv1.Re
 //
 // done is called exactly once and must not block. It may call Submit. It runs
 // before Submit returns if the request is invalid, ctx has ended or the client
-// is at Config.MaxOutstandingBytes. The end of ctx is noticed within 20 ms, or
-// about 400 ms behind many older requests of the same shard.
+// is at Config.MaxOutstandingBytes. The deadline of ctx is noticed within 20 ms, or
+// about 400 ms behind many older requests of the same shard. A cancellation can also
+// take that long once the request has waited as long.
 func (c *Client) Submit(ctx context.Context, message *onelogv1.Request, done func(*onelogv1.Response)) {
 	if request.IsRanged(message.GetScan()) {
 		c.router.Submit(ctx, message, func(response *onelogv1.Response) { done(request.RequireRange(response)) })

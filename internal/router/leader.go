@@ -39,6 +39,8 @@ type route struct {
 	// pushedTerm is the highest term that a node has pushed. standby is nil or the last choice of keepStandby.
 	pushedTerm uint64
 	standby    *link
+	// standbyVersion is that of the table in which keepStandby last looked for standby.
+	standbyVersion uint64
 	// searchCount counts the attempts since the leader was last known.
 	searchCount int32
 	// The next attempts of the search are due at these times. A leader that refuses writes may still serve reads.
@@ -66,6 +68,7 @@ func (s *shard) adoptPushedLeader(source, leader *link, term uint64, now time.Du
 		return
 	}
 	s.pushedTerm = term
+	s.requestVisit()
 	switch {
 	case leader == s.leader && leader.isUsable():
 	case !leader.isUsable():
@@ -114,7 +117,11 @@ func (s *shard) withdrawIfSafe(c *call) {
 // successor, so a failover needs no dial. In a spread copyset, each replica already has a connection.
 func (s *shard) keepStandby(now time.Duration) {
 	table := s.router.table.Load()
+	if s.standby != s.leader && s.standby.isResponsive() && s.standbyVersion == table.version {
+		return
+	}
 	replicas := table.getReplicas(s.id)
+	s.standbyVersion = table.version
 	if s.standby != s.leader && s.standby.isResponsive() && slices.Contains(replicas, s.standby.nodeID) {
 		return
 	}

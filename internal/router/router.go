@@ -80,9 +80,11 @@ type Router struct {
 	clusterStartMs atomic.Int64
 	// shards[i] is shard i+1, allocated on first use.
 	shards []atomic.Pointer[shard]
+	// needsVisit is parallel to shards: see activeShard.
+	needsVisit []atomic.Bool
 
 	mutex        sync.Mutex
-	activeShards []*shard
+	activeShards []activeShard
 	sweepTimer   *time.Timer
 	// sweepDueAt is 0 unless a sweep is scheduled.
 	sweepDueAt time.Duration
@@ -114,6 +116,7 @@ func New(config Config, routing *onelogv1.Routing) *Router {
 		clientID:    max(binary.LittleEndian.Uint64(random[:]), 1),
 		startTime:   time.Now(),
 		shards:      make([]atomic.Pointer[shard], len(routing.Shards)),
+		needsVisit:  make([]atomic.Bool, len(routing.Shards)),
 		sweepTimer:  time.NewTimer(0),
 		fullMessage: fmt.Sprintf("unanswered requests exceed the limit of %d bytes", config.MaxOutstandingBytes),
 	}

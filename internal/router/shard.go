@@ -139,6 +139,7 @@ func (s *shard) newAttempt(c *call) attempt {
 
 // startAttempt returns a nil link, or the one on which the caller must enqueue the attempt.
 func (s *shard) startAttempt(c *call, now time.Duration) (*link, attempt) {
+	s.requestVisit()
 	if now < c.retryAt || c.isHeld {
 		return nil, attempt{}
 	}
@@ -192,8 +193,12 @@ func (s *shard) selectReplica(c *call, hasRelay bool, now time.Duration) *link {
 // It takes the mutex once, because the callers of a hot shard would otherwise compete for it at each response.
 func (s *shard) handleResponses(attempts []attempt, source *link, responses []*onelogv1.Response, now time.Duration) {
 	s.mutex.Lock()
+	leader := s.leader
 	for index, a := range attempts {
 		responses[index] = s.endAttempt(a, source, responses[index], now)
+		if responses[index] == nil || s.leader != leader {
+			s.requestVisit()
+		}
 	}
 	s.mutex.Unlock()
 	for index, result := range responses {

@@ -37,7 +37,7 @@ func TestRenewEpoch_CountsASuspensionOfASessionCall(t *testing.T) {
 	for suspension, expected := range map[time.Duration]bool{0: true, time.Hour: false} {
 		c := r.newCall(t.Context(), &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Put}}}, nil, r.getNow())
 		c.wallOriginMs, c.isHeld, c.isUnknown = c.wallOriginMs-suspension.Milliseconds(), true, true
-		s := &shard{router: r, head: c}
+		s := &shard{id: 1, router: r, head: c}
 		require.Equal(t, expected, s.retryCall(attempt{call: c}, nil, refusal, r.getNow()), "suspension %s", suspension)
 	}
 }

@@ -20,10 +20,56 @@ const (
 	slowShiftStep, maxSlowShift = 2, 6
 )
 
+// activeShard is a shard that has had calls since its last visit.
+//
+// With many clients nearly every call is alone in its shard. Visiting each in every sweep would cost the rate times
+// the latency, so a slow cluster would take the CPU of its clients. A shard is therefore left out while it is quiet:
+// all its calls wait for a leader that keeps sending, none is near its deadline, and nothing has called requestVisit.
+// Deciding that reads neither the shard nor its calls.
+type activeShard struct {
+	shard *shard
+	// leader is nil unless the shard can be quiet until quietUntil.
+	leader     *link
+	quietUntil time.Duration
+	id         uint32
+}
+
+func (r *Router) isQuiet(active activeShard, now time.Duration) bool {
+	l := active.leader
+	return l != nil && now < active.quietUntil && !r.needsVisit[active.id-1].Load() &&
+		l.isUsable() && l.pingedAt.Load() == 0 && now-time.Duration(l.receivedAt.Load()) < l.getPingDelay()
+}
+
+// requestVisit follows a new attempt, the end of one without a result, and a change of the leader. It requires s.mutex.
+func (s *shard) requestVisit() {
+	if flag := &s.router.needsVisit[s.id-1]; !flag.Load() {
+		flag.Store(true)
+	}
+}
+
+// describeActivity ends a visit. Only a visit notices a cancellation, so the shard stays quiet for
+// no longer than its newest call has waited.
+func (s *shard) describeActivity(now time.Duration) activeShard {
+	s.router.needsVisit[s.id-1].Store(false)
+	active := activeShard{shard: s, id: s.id}
+	if s.callCount > minSweptCount {
+		return active
+	}
+	active.quietUntil = now + min(now-s.tail.startedAt, sweepsPerCycle*sweepInterval)
+	for c := s.head; c != nil; c = c.next {
+		if c.link != s.leader || c.acceptsFollower {
+			return active
+		}
+		active.quietUntil = min(active.quietUntil, cmp.Or(c.deadline, never), cmp.Or(c.expiresAt, never))
+	}
+	active.leader = s.leader
+	return active
+}
+
 func (r *Router) activateShard(s *shard, now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.activeShards = append(r.activeShards, s); r.sweepDueAt == 0 {
+	if r.activeShards = append(r.activeShards, activeShard{shard: s, id: s.id}); r.sweepDueAt == 0 {
 		r.scheduleSweep(now, sweepInterval)
 	}
 }
@@ -46,7 +92,7 @@ func (r *Router) requestSweep(now time.Duration) {
 // runSweeps sweeps the shards that have calls. An idle router does not wake.
 func (r *Router) runSweeps() {
 	defer r.sweepTimer.Stop()
-	var shards []*shard
+	var shards []activeShard
 	for sweptAt := time.Duration(0); ; {
 		select {
 		case <-r.sweepTimer.C:
@@ -62,11 +108,14 @@ func (r *Router) runSweeps() {
 		r.mutex.Unlock()
 
 		remaining := shards[:0]
-		for _, s := range shards {
-			ended, isActive := s.sweepShard(now)
-			deliverResponses(ended)
-			if isActive {
-				remaining = append(remaining, s)
+		for _, active := range shards {
+			if !r.isQuiet(active, now) {
+				var ended []*call
+				ended, active = active.shard.sweepShard(now)
+				deliverResponses(ended)
+			}
+			if active.shard != nil {
+				remaining = append(remaining, active)
 			}
 		}
 		r.mutex.Lock()
@@ -77,16 +126,16 @@ func (r *Router) runSweeps() {
 	}
 }
 
-// sweepShard ends expired calls, dispatches waiting ones and checks the links of slow ones.
+// sweepShard ends expired calls, dispatches waiting ones and checks the links of slow ones. active is zero if no call remains.
 //
 // Visiting all calls would make an overloaded client slower still. The oldest
 // calls are the first to expire or be late, so a sweep starts there, and then
 // visits the next part of the list.
-func (s *shard) sweepShard(now time.Duration) (ended []*call, isActive bool) {
+func (s *shard) sweepShard(now time.Duration) (ended []*call, active activeShard) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.router.isClosed.Load() {
-		return nil, false
+		return nil, active
 	}
 	s.keepStandby(now)
 	ended, resumption := s.sweepCalls(s.head, minSweptCount, now, nil)
@@ -94,10 +143,10 @@ func (s *shard) sweepShard(now time.Duration) (ended []*call, isActive bool) {
 		ended, s.sweepCursor = s.sweepCalls(cmp.Or(s.sweepCursor, resumption), max(s.callCount/sweepsPerCycle, minSweptCount), now, ended)
 	}
 	if s.head == nil {
-		s.throttledRefusal = nil
+		s.throttledRefusal, s.isActive = nil, false
+		return ended, active
 	}
-	s.isActive = s.head != nil
-	return ended, s.isActive
+	return ended, s.describeActivity(now)
 }
 
 // sweepCalls visits calls from next on until idleLimit of them needed no action,
