@@ -1,0 +1,72 @@
+// Package storetest checks the contract of objectstore.Store.
+package storetest
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/storage/objectstore"
+)
+
+// CheckContract takes an empty store.
+func CheckContract(t *testing.T, store objectstore.Store) {
+	ctx := t.Context()
+	listNames := func(prefix, startAfter string) (names []string) {
+		objects, err := store.List(ctx, prefix, startAfter)
+		require.NoError(t, err)
+		for _, object := range objects {
+			names = append(names, object.Name)
+		}
+		return names
+	}
+	require.Empty(t, listNames("", ""))
+	_, err := store.Open(ctx, "absent")
+	require.ErrorIs(t, err, os.ErrNotExist)
+	require.NoError(t, store.Remove(ctx, "absent"))
+
+	// The object has several parts of an upload.
+	large := bytes.Repeat([]byte("0123456789"), 2<<20)
+	for name, failure := range map[string]error{"large": nil, "failed": io.ErrUnexpectedEOF} {
+		require.ErrorIs(t, store.Create(ctx, name, func(output io.Writer) error {
+			_, err := output.Write(large)
+			require.NoError(t, err)
+			return failure
+		}), failure)
+	}
+	stored, err := objectstore.ReadObject(ctx, store, "large", 1<<30)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(large, stored))
+
+	for sequence := range 10 {
+		var group sync.WaitGroup
+		var successCount atomic.Int64
+		name := fmt.Sprint("log/", sequence)
+		for writer := range 8 {
+			group.Go(func() {
+				data := fmt.Append(nil, "writer ", writer)
+				if err := store.CreateExclusive(ctx, name, data); err != nil {
+					assert.ErrorIs(t, err, objectstore.ErrExists)
+					return
+				}
+				successCount.Add(1)
+				stored, err := objectstore.ReadObject(ctx, store, name, 100)
+				assert.NoError(t, err)
+				assert.Equal(t, data, stored)
+			})
+		}
+		group.Wait()
+		require.EqualValues(t, 1, successCount.Load())
+	}
+	require.Equal(t, []string{"large", "log"}, listNames("", ""))
+	require.Equal(t, []string{"large"}, listNames("la", ""))
+	require.NoError(t, store.Remove(ctx, "log/8"))
+	require.Equal(t, []string{"log/7", "log/9"}, listNames("log/", "log/6"))
+}
