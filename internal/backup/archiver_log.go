@@ -44,7 +44,8 @@ func newSegmentBuilder(previous *nodev1.SegmentHeader) *segmentBuilder {
 
 func newLogRange(position *nodev1.CutPosition, sequence uint64) *nodev1.LogRange {
 	return &nodev1.LogRange{
-		HistoryNumber: position.HistoryNumber, StartIndex: position.Index, LastIndex: position.Index, LastTerm: position.Term, StartSegment: sequence,
+		HistoryNumber: position.HistoryNumber, StartSegment: sequence,
+		StartIndex: position.Index, StartTerm: position.Term, LastIndex: position.Index, LastTerm: position.Term,
 	}
 }
 

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/logreader"
@@ -105,12 +107,39 @@ func (r *LogReader) findAnchor(manifests []*archive.Manifest) (err error) {
 	return err
 }
 
-// comparePosition is negative if the log up to header ends before position.
+// comparePosition is negative if the log up to header ends before position. Within one history, the term
+// decides first, because trust-disks continues with a higher one, and may reuse indexes.
 func (r *LogReader) comparePosition(header *nodev1.SegmentHeader, position *nodev1.CutPosition) int {
-	if logRange := header.Ranges[position.ShardId-1]; logRange.HistoryNumber == position.HistoryNumber {
-		return cmp.Compare(logRange.LastIndex, position.Index)
+	logRange := header.Ranges[position.ShardId-1]
+	switch {
+	case logRange.HistoryNumber != position.HistoryNumber:
+		return cmp.Compare(header.Sequence, r.anchor)
+	case position.Term != 0 && logRange.LastTerm != position.Term:
+		return cmp.Compare(logRange.LastTerm, position.Term)
 	}
-	return cmp.Compare(header.Sequence, r.anchor)
+	return cmp.Compare(logRange.LastIndex, position.Index)
+}
+
+// listNextEntries returns the entries of batch that continue position, which may be none.
+func listNextEntries(batch *nodev1.EntryBatch, logRange *nodev1.LogRange, position *nodev1.CutPosition) ([]*raftpb.Entry, error) {
+	if logRange.HistoryNumber != position.HistoryNumber || batch.FirstIndex > position.Index+1 || logRange.LastIndex <= position.Index {
+		return nil, nil
+	}
+	entries, err := snapshot.DecodeEntries(batch, batch.FirstIndex)
+	if err != nil {
+		return nil, err
+	}
+	// Otherwise the previous segment has ended at the position, by the term too.
+	term, knownCount := position.Term, position.Index+1-batch.FirstIndex
+	if knownCount > 0 {
+		term = entries[knownCount-1].GetTerm()
+	} else if logRange.StartIndex == position.Index {
+		term = logRange.StartTerm
+	}
+	if position.Term != 0 && term != position.Term {
+		return nil, &logreader.ShardError{ShardID: position.ShardId, Index: position.Index, Err: logreader.ErrHistoryChanged}
+	}
+	return entries[knownCount:], nil
 }
 
 func (r *LogReader) hasAllEntries(header *nodev1.SegmentHeader) bool {
@@ -146,35 +175,28 @@ func (r *LogReader) convertSegment(segment archive.Segment) (*logreader.Batch, e
 	batch, header := &logreader.Batch{}, segment.Header
 	for _, part := range segment.Body.Shards {
 		position := r.positions[part.ShardId]
-		if position == nil || part.HistoryNumber != position.HistoryNumber || part.Batch.FirstIndex > position.Index+1 {
+		if position == nil || r.comparePosition(header, position) <= 0 {
 			continue
 		}
-		entries, err := snapshot.DecodeEntries(part.Batch, part.Batch.FirstIndex)
+		entries, err := listNextEntries(part.Batch, header.Ranges[part.ShardId-1], position)
 		if err != nil {
 			return nil, err
+		} else if len(entries) > 0 {
+			batch.Shards = append(batch.Shards, logreader.ShardEntries{ShardID: part.ShardId, HistoryNumber: part.HistoryNumber, Entries: entries})
+			position.Index, position.Term = entries[len(entries)-1].GetIndex(), entries[len(entries)-1].GetTerm()
 		}
-		knownCount := position.Index + 1 - part.Batch.FirstIndex
-		if knownCount >= uint64(len(entries)) {
-			continue
-		}
-		if knownCount > 0 && position.Term != 0 && entries[knownCount-1].GetTerm() != position.Term {
-			return nil, &logreader.ShardError{ShardID: part.ShardId, Index: position.Index, Err: logreader.ErrHistoryChanged}
-		}
-		entries = entries[knownCount:]
-		batch.Shards = append(batch.Shards, logreader.ShardEntries{ShardID: part.ShardId, HistoryNumber: part.HistoryNumber, Entries: slices.Clip(entries)})
-		position.Index, position.Term = entries[len(entries)-1].GetIndex(), entries[len(entries)-1].GetTerm()
 	}
 	isAtEnd := true
 	for shardID, position := range r.positions {
-		logRange := header.Ranges[shardID-1]
-		order, hasHistory := r.comparePosition(header, position), logRange.HistoryNumber == position.HistoryNumber
-		// The terms of one log never fall, so a later term at no later index is of another log.
-		isReplaced := hasHistory && order <= 0 && position.Term != 0 && logRange.LastTerm > position.Term
-		if isAtEnd = isAtEnd && order == 0; isReplaced || !hasHistory && order > 0 {
-			return nil, &logreader.ShardError{ShardID: shardID, Index: position.Index, Err: logreader.ErrHistoryChanged}
-		} else if order > 0 {
-			return nil, &logreader.ShardError{ShardID: shardID, Index: position.Index, Err: logreader.ErrTruncated}
+		order, logRange := r.comparePosition(header, position), header.Ranges[shardID-1]
+		if isAtEnd = isAtEnd && order == 0; order <= 0 {
+			continue
 		}
+		failure := &logreader.ShardError{ShardID: shardID, Index: position.Index, Err: logreader.ErrTruncated}
+		if logRange.HistoryNumber != position.HistoryNumber || logRange.LastIndex <= position.Index {
+			failure.Err = logreader.ErrHistoryChanged
+		}
+		return nil, failure
 	}
 	cutTime, isCut := r.cutTimes[header.Sequence]
 	if header.PointSequence == header.Sequence {

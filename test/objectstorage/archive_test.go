@@ -41,7 +41,8 @@ func TestExternalBucket_KeepsTheContract(t *testing.T) {
 	startServer(t)
 	store, err := objectstore.Open(nil, "s3://"+bucket+"/a b/ü/")
 	require.NoError(t, err)
-	storetest.CheckContract(t, store)
+	// SeaweedFS lets each further writer of one name wait for a second or more.
+	storetest.CheckContract(t, store, 2)
 }
 
 // startTransfers moves money across shards. Each transfer also increments its writer's counter, and appends to a statement.
@@ -99,12 +100,16 @@ func checkBooks(t *testing.T, export string) (transferCount int64, records map[s
 func waitForPoint(t *testing.T, location string) (pointTime time.Time) {
 	opened, err := archive.Open(nil, location, archive.Keys{})
 	require.NoError(t, err)
-	startTime := time.Now()
-	devtest.WaitUntil(t, "the archive has a new restore point", func() bool {
-		if point, err := opened.FindPoint(t.Context(), time.Time{}); err == nil {
-			pointTime = point.CutTime
-		}
-		return pointTime.After(startTime.Add(100 * time.Millisecond))
+	// The first cut that ends after the call may have begun before it.
+	for minTime, count := time.Now(), 0; count < 2; minTime, count = pointTime, count+1 {
+		devtest.WaitUntil(t, "the archive has a new restore point", func() bool {
+			if point, err := opened.FindPoint(t.Context(), time.Time{}); err == nil {
+				pointTime = point.CutTime
+			}
+			return pointTime.After(minTime)
+		})
+	}
+	return pointTime.After(startTime.Add(100 * time.Millisecond))
 	})
 	return pointTime
 }
@@ -140,6 +145,12 @@ func TestExternalArchive_RestoresWholeTransfersToMoreShardsAfterKills(t *testing
 	maxCount := acknowledgedCount.Load() + writerCount
 	require.NoError(t, c.Restart(leaderID))
 	require.Error(t, third.Stop(os.Kill))
+	opened, err := archive.Open(nil, location, archive.Keys{})
+	require.NoError(t, err)
+	devtest.WaitUntil(t, "the archive has a second backup", func() bool {
+		names, _ := opened.ListManifests(t.Context())
+		return len(names) > 1
+	})
 	waitForPoint(t, location)
 	stopTransfers()
 	waitForPoint(t, location)

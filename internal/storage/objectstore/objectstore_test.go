@@ -25,7 +25,7 @@ import (
 func TestDirectory_KeepsTheContract(t *testing.T) {
 	store, err := objectstore.Open(disk.NewOS(), t.TempDir()+"/absent")
 	require.NoError(t, err)
-	storetest.CheckContract(t, store)
+	storetest.CheckContract(t, store, 8)
 }
 
 func TestDirectory_HasAnObjectWholeOrNotAtAllAfterAPowerLossAtEveryOperation(t *testing.T) {

@@ -65,7 +65,7 @@ func (s *simulation) startArchiveWith(admin *cluster.Client, directory backup.Di
 func (r *archiveRun) waitForPoint(timeout time.Duration) time.Time {
 	startTime := time.Now()
 	r.waitUntil(timeout, "a new restore point", func() error {
-		if r.pointTimeMs.Load() <= startTime.Add(10*time.Millisecond).UnixMilli() {
+		if r.pointTimeMs.Load() <= startTime.Add(50*time.Millisecond).UnixMilli() {
 			return errors.New("the newest one is older")
 		}
 		return nil
@@ -301,7 +301,8 @@ func TestArchive_ReportsAGapAndContinuesAfterIt(t *testing.T) {
 			s.startNodes()
 			require.NoError(s.t, s.recoverShards(s.requireAdminClient(s.adminDialer.Dial)))
 		}},
-		"trust_disks": {expectedValue: "before", expectedError: logreader.ErrHistoryChanged, interrupt: func(s *simulation, oldDisks []*simdisk.Disk) {
+		// The new log may be longer than the lost one when the archive continues, so either error is right.
+		"trust_disks": {expectedValue: "before", interrupt: func(s *simulation, oldDisks []*simdisk.Disk) {
 			s.crashNodes(simdisk.PowerLoss, s.nodes...)
 			s.monitor.allowRecovery(s.nodes...)
 			for index, machine := range s.nodes[:2] {
@@ -347,7 +348,10 @@ func TestArchive_ReportsAGapAndContinuesAfterIt(t *testing.T) {
 				require.ErrorContains(s.t, err, "has a gap")
 				require.ErrorContains(s.t, err, "--until "+archive.FormatTime(lastTime))
 				values, cutCount, err := s.readArchivedValues(directory, firstCut, key)
-				require.ErrorIs(s.t, err, test.expectedError)
+				require.ErrorAs(s.t, err, new(*logreader.ShardError))
+				if test.expectedError != nil {
+					require.ErrorIs(s.t, err, test.expectedError)
+				}
 				require.Equal(s.t, []string{"before", "lost"}, values)
 				require.GreaterOrEqual(s.t, cutCount, 2)
 

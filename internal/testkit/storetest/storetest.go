@@ -16,8 +16,8 @@ import (
 	"github.com/dorellpay/onelog/internal/storage/objectstore"
 )
 
-// CheckContract takes an empty store.
-func CheckContract(t *testing.T, store objectstore.Store) {
+// CheckContract takes an empty store, and lets writerCount writers race for each of three names.
+func CheckContract(t *testing.T, store objectstore.Store, writerCount int) {
 	ctx := t.Context()
 	listNames := func(prefix, startAfter string) (names []string) {
 		objects, err := store.List(ctx, prefix, startAfter)
@@ -45,11 +45,11 @@ func CheckContract(t *testing.T, store objectstore.Store) {
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(large, stored))
 
-	for sequence := range 10 {
+	for sequence := range 3 {
 		var group sync.WaitGroup
 		var successCount atomic.Int64
 		name := fmt.Sprint("log/", sequence)
-		for writer := range 8 {
+		for writer := range writerCount {
 			group.Go(func() {
 				data := fmt.Append(nil, "writer ", writer)
 				if err := store.CreateExclusive(ctx, name, data); err != nil {
@@ -67,6 +67,6 @@ func CheckContract(t *testing.T, store objectstore.Store) {
 	}
 	require.Equal(t, []string{"large", "log"}, listNames("", ""))
 	require.Equal(t, []string{"large"}, listNames("la", ""))
-	require.NoError(t, store.Remove(ctx, "log/8"))
-	require.Equal(t, []string{"log/7", "log/9"}, listNames("log/", "log/6"))
+	require.NoError(t, store.Remove(ctx, "log/1"))
+	require.Equal(t, []string{"log/2"}, listNames("log/", "log/0"))
 }

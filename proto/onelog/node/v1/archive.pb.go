@@ -406,6 +406,7 @@ type LogRange struct {
 	LastTerm      uint64                 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// The segment with which the range began. trust-disks can reuse the indexes of an earlier range of the same history.
 	StartSegment  uint64 `protobuf:"varint,5,opt,name=start_segment,json=startSegment,proto3" json:"start_segment,omitempty"`
+	StartTerm     uint64 `protobuf:"varint,6,opt,name=start_term,json=startTerm,proto3" json:"start_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +472,13 @@ func (x *LogRange) GetLastTerm() uint64 {
 func (x *LogRange) GetStartSegment() uint64 {
 	if x != nil {
 		return x.StartSegment
+	}
+	return 0
+}
+
+func (x *LogRange) GetStartTerm() uint64 {
+	if x != nil {
+		return x.StartTerm
 	}
 	return 0
 }
@@ -679,7 +687,7 @@ const file_onelog_node_v1_archive_proto_rawDesc = "" +
 	"\rpoint_time_ms\x18\x05 \x01(\x04R\vpointTimeMs\x12\x1f\n" +
 	"\vbody_sha256\x18\x06 \x01(\fR\n" +
 	"bodySha256\x124\n" +
-	"\x16has_whole_transactions\x18\a \x01(\bR\x14hasWholeTransactions\"\xb3\x01\n" +
+	"\x16has_whole_transactions\x18\a \x01(\bR\x14hasWholeTransactions\"\xd2\x01\n" +
 	"\bLogRange\x12%\n" +
 	"\x0ehistory_number\x18\x01 \x01(\x06R\rhistoryNumber\x12\x1f\n" +
 	"\vstart_index\x18\x02 \x01(\x04R\n" +
@@ -687,7 +695,9 @@ const file_onelog_node_v1_archive_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x03 \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12#\n" +
-	"\rstart_segment\x18\x05 \x01(\x04R\fstartSegment\"\xc5\x01\n" +
+	"\rstart_segment\x18\x05 \x01(\x04R\fstartSegment\x12\x1d\n" +
+	"\n" +
+	"start_term\x18\x06 \x01(\x04R\tstartTerm\"\xc5\x01\n" +
 	"\vSegmentBody\x129\n" +
 	"\x06shards\x18\x01 \x03(\v2!.onelog.node.v1.SegmentBody.ShardR\x06shards\x1a{\n" +
 	"\x05Shard\x12\x19\n" +

@@ -184,6 +184,7 @@ func (m *LogRange) CloneVT() *LogRange {
 	r.LastIndex = m.LastIndex
 	r.LastTerm = m.LastTerm
 	r.StartSegment = m.StartSegment
+	r.StartTerm = m.StartTerm
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -461,6 +462,9 @@ func (this *LogRange) EqualVT(that *LogRange) bool {
 		return false
 	}
 	if this.StartSegment != that.StartSegment {
+		return false
+	}
+	if this.StartTerm != that.StartTerm {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -942,6 +946,11 @@ func (m *LogRange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.StartTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartTerm))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.StartSegment != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartSegment))
 		i--
@@ -1246,6 +1255,9 @@ func (m *LogRange) SizeVT() (n int) {
 	}
 	if m.StartSegment != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartSegment))
+	}
+	if m.StartTerm != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartTerm))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2381,6 +2393,25 @@ func (m *LogRange) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StartSegment |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartTerm", wireType)
+			}
+			m.StartTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3714,6 +3745,25 @@ func (m *LogRange) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StartSegment |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartTerm", wireType)
+			}
+			m.StartTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartTerm |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
