@@ -17,7 +17,7 @@ import (
 
 // pathFlagNames are the flags of all commands whose value is a local path.
 var pathFlagNames = []string{
-	FileFlag, "data-dir", "dir", "output-dir", "cluster-file", "checkpoint", "cursor-file", "backup", "tls-ca", "tls-cert", "tls-key",
+	FileFlag, "data-dir", "dir", "output-dir", "cluster-file", "checkpoint", "cursor-file", "tls-ca", "tls-cert", "tls-key",
 }
 
 // CheckPathFlags applies disk.CheckPath to the path flags of set, including values from the environment.
