@@ -1,4 +1,4 @@
-# Prometheus alert rules. They expect all nodes of one cluster in the scrape job "onelog".
+# Prometheus alert rules. They expect all nodes of one cluster in the scrape job "onelog", and its archive in "onelog-archive".
 groups:
   - name: onelog-availability
     rules:
@@ -27,6 +27,14 @@ groups:
           summary: "{{ $value }} replicas on {{ $labels.instance }} do not vote, because nothing shows that its disk is current"
           description: "Start the nodes that 'onelog status' names as down. If they are lost and no disk was rolled back, run 'onelog trust-disks'."
           runbook: docs/runbooks/waiting-for-trust-disks.md
+      - alert: OneLogRestorePointOld
+        expr: min by (job) (onelog_archive_restore_point_age_seconds) > 30 or max by (job) (up{job="onelog-archive"}) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The archive has no recent restore point"
+          description: "Start 'onelog archive' if it is down, before the nodes drop the log that it lacks. Otherwise read its log."
+          runbook: docs/runbooks/restore-point-old.md
       - alert: OneLogClusterDown
         expr: max by (job) (up{job="onelog"}) == 0
         for: 1m

@@ -41,11 +41,16 @@ type parsedKeys struct {
 func (k Keys) parseKeys() (parsed parsedKeys, _ error) {
 	parsed.publicKeys = slices.Compact(slices.Sorted(slices.Values(k.Recipients)))
 	for _, publicKey := range parsed.publicKeys {
-		recipients, err := age.ParseRecipients(strings.NewReader(publicKey))
+		recipients, err := age.ParseRecipients(strings.NewReader(publicKey)) //nolint:staticcheck // Most existing keys are not post-quantum.
 		if err != nil || len(recipients) != 1 || !strings.HasPrefix(publicKey, "age1") {
 			return parsed, errors.New(`a value of --encrypt-to is no public key of age, which begins with "age1"`)
 		}
 		parsed.recipients = append(parsed.recipients, recipients...)
+	}
+	if len(parsed.recipients) > 0 {
+		if _, err := age.Encrypt(io.Discard, parsed.recipients...); err != nil {
+			return parsed, fmt.Errorf("--encrypt-to: %w", err)
+		}
 	}
 	if k.Identities != "" {
 		var err error

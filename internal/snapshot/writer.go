@@ -78,7 +78,8 @@ func Pipe(ctx context.Context, write func(context.Context, SendFunc) error, cons
 		})
 	}()
 	defer func() {
-		for cancel(); <-chunks != nil; {
+		cancel()
+		for range chunks { //nolint:revive // This waits for write, which may be blocked in a send.
 		}
 	}()
 	return consume(func() (*nodev1.SnapshotChunk, error) {

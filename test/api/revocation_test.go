@@ -140,6 +140,7 @@ func TestRevoke_GuardsTheClusterAndRefusesANodesOldCertificate(t *testing.T) {
 func TestBackupRole_ReadsEverythingAndChangesNothing(t *testing.T) {
 	c := startSecureCluster(t)
 	c.runCommand(t, "nightly", 0, "status")
+	require.Contains(t, c.runCommand(t, "nightly", 1, "verify").stderr, "requires an administrator")
 	c.runCommand(t, "nightly", 0, "backup", filepath.Join(t.TempDir(), "backup"))
 	require.Contains(t, c.runCommand(t, "nightly", 0, "export", "-").stdout, secretValue)
 	require.Contains(t, c.runCommand(t, "nightly", 1, "put", "{a}/secret", "changed").stderr, "no write permission")

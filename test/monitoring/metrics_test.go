@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -75,10 +76,12 @@ var (
 
 func TestAlertRulesAndManual_NameOnlyExistingSeries(t *testing.T) {
 	nodes, loadConfig := startSecureCluster(t)
-	var series []string
-	for name := range sumMetrics(t, loadConfig("reader"), nodes.GetNodes()[0]) {
-		series = append(series, name)
-	}
+	sums, archiveAddress := sumMetrics(t, loadConfig("reader"), nodes.GetNodes()[0]), devtest.ReserveAddresses(t)[0]
+	source := clustertest.Start(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ShardCount: 1})
+	archiver := source.StartCommand("archive", t.TempDir(), "--metrics-address", archiveAddress)
+	devtest.WaitUntil(t, "the archive has a backup", func() bool { return strings.Contains(archiver.ReadOutput(), "a backup is complete") })
+	addSeries(t, sums, fetchPath(t, http.StatusOK, devcluster.Node{HTTPAddress: archiveAddress}, nil, "/metrics"))
+	series := slices.Collect(maps.Keys(sums))
 	pages, err := filepath.Glob("../../docs/*/*.md")
 	require.NoError(t, err)
 	requiredPaths := []string{"../../deploy/alerts.yml", "../../docs/reference/metrics.md"}

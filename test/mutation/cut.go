@@ -2,7 +2,7 @@ package main
 
 func init() { mutations = append(mutations, cutMutations...) }
 
-var slowCutTest = []testName{{"internal/testkit/sim", "TestBackup_IsAPrefixOfTheHistoryWithASlowLinkToOneLeader"}}
+var slowCutTest = []testName{{"internal/testkit/sim", "TestTakeCut_IsAPrefixOfTheHistoryWithASlowLinkToOneLeader"}}
 
 // cutMutations each break one rule of a cut, or of the copy of a cluster at one.
 var cutMutations = []mutation{
@@ -35,7 +35,13 @@ var cutMutations = []mutation{
 	{
 		name:         "backup_replays_no_log",
 		replacements: []replacement{{"internal/archive/replay.go", "Records: mergeRuns(runs)}", "Records: mergeRuns(runs[:0])}"}},
-		tests:        slowCutTest,
+		tests:        splitRecordsTest,
+	},
+	{
+		name: "backup_copies_log_only_at_end",
+		replacements: []replacement{{"internal/backup/archiver_log.go", "batch, err := a.reader.Read(ctx)",
+			"for a.isRepairing && ctx.Err() == nil {\ntime.Sleep(time.Second)\n}\nbatch, err := a.reader.Read(ctx)"}},
+		tests: []testName{{"internal/testkit/sim", "TestCopyAtCut_OutlastsTheRetentionOfTheLogWithOneSnapshot"}},
 	},
 	{
 		name:         "log_ignores_its_readers",

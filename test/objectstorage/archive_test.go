@@ -33,6 +33,7 @@ import (
 
 const (
 	accountCount, writerCount = 50, 4
+	archiveLocation           = "s3://" + bucket + "/payments/archive"
 	// secretValue is too random for compression to hide it.
 	secretValue = "card-7Hq2Zx9Lw4Pk1Vb8"
 )
@@ -97,8 +98,8 @@ func checkBooks(t *testing.T, export string) (transferCount int64, records map[s
 }
 
 // waitForPoint returns the time of a restore point after the call.
-func waitForPoint(t *testing.T, location string) (pointTime time.Time) {
-	opened, err := archive.Open(nil, location, archive.Keys{})
+func waitForPoint(t *testing.T) (pointTime time.Time) {
+	opened, err := archive.Open(nil, archiveLocation, archive.Keys{})
 	require.NoError(t, err)
 	// The first cut that ends after the call may have begun before it.
 	for minTime, count := time.Now(), 0; count < 2; minTime, count = pointTime, count+1 {
@@ -109,13 +110,11 @@ func waitForPoint(t *testing.T, location string) (pointTime time.Time) {
 			return pointTime.After(minTime)
 		})
 	}
-	return pointTime.After(startTime.Add(100 * time.Millisecond))
-	})
 	return pointTime
 }
 
 func createKey(t *testing.T) (identity *age.X25519Identity, path string) {
-	identity, err := age.GenerateX25519Identity()
+	identity, err := age.GenerateX25519Identity() //nolint:staticcheck // Package archive tests the post-quantum keys.
 	require.NoError(t, err)
 	path = filepath.Join(t.TempDir(), "key.txt")
 	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "\uFEFF# saved by an editor\r\n%s\r\n", identity), 0o600))
@@ -124,7 +123,7 @@ func createKey(t *testing.T) (identity *age.X25519Identity, path string) {
 
 func TestExternalArchive_RestoresWholeTransfersToMoreShardsAfterKills(t *testing.T) {
 	startServer(t)
-	const location = "s3://" + bucket + "/payments/archive"
+	const location = archiveLocation
 	c := clustertest.Start(t, devcluster.Options{
 		NodeCount: 3, ReplicaCount: 3, ShardCount: 4, ServerArguments: []string{"--backup-location", "s3://" + bucket + "/payments", "--log-level", "debug"},
 	})
@@ -133,7 +132,7 @@ func TestExternalArchive_RestoresWholeTransfersToMoreShardsAfterKills(t *testing
 	metricsAddress := devtest.ReserveAddresses(t)[0]
 	arguments := []string{"archive", location, "--encrypt-to", identity.Recipient().String(), "--backup-interval", "4s"}
 	first := c.StartCommand(arguments...)
-	waitForPoint(t, location)
+	waitForPoint(t)
 	c.RequireFailure("use the same --encrypt-to", "archive", location)
 	require.Error(t, first.Stop(os.Kill))
 	second, third := c.StartCommand(append(arguments, "--metrics-address", metricsAddress)...), c.StartCommand(arguments...)
@@ -141,7 +140,7 @@ func TestExternalArchive_RestoresWholeTransfersToMoreShardsAfterKills(t *testing
 	leaderID := c.WaitHealthy().Shards[1].LeaderNodeID
 	require.NoError(t, c.Kill(leaderID))
 	minCount := acknowledgedCount.Load()
-	until := archive.FormatTime(waitForPoint(t, location))
+	until := archive.FormatTime(waitForPoint(t))
 	maxCount := acknowledgedCount.Load() + writerCount
 	require.NoError(t, c.Restart(leaderID))
 	require.Error(t, third.Stop(os.Kill))
@@ -151,9 +150,9 @@ func TestExternalArchive_RestoresWholeTransfersToMoreShardsAfterKills(t *testing
 		names, _ := opened.ListManifests(t.Context())
 		return len(names) > 1
 	})
-	waitForPoint(t, location)
+	waitForPoint(t)
 	stopTransfers()
-	waitForPoint(t, location)
+	waitForPoint(t)
 	metrics := devtest.NewHTTPClient(metricsAddress, nil).RequireStatus(t, http.StatusOK, "GET", "/metrics", "").Body
 	require.Contains(t, metrics, "\nonelog_archive_restore_point_age_seconds ")
 	require.NoError(t, second.Stop(syscall.SIGTERM))

@@ -96,6 +96,7 @@ func startServer(t *testing.T) {
 	requireOnlyLoopbackSockets(t, server.Process.Pid)
 }
 
+//nolint:staticcheck // The replacement of NetTCP needs another module.
 func requireOnlyLoopbackSockets(t *testing.T, processID int) {
 	fs, err := procfs.NewDefaultFS()
 	require.NoError(t, err)

@@ -40,7 +40,7 @@ var steps = []step{
 		return p.planSuite(suite{packagePatterns: []string{"./..."}, namePattern: ".", hasOverlay: true, hasRaceDetector: true})
 	}},
 	{"mutation", nil, (*planner).planMutations},
-	{"external", []string{"chromium", "curl", "git", "grpc_python_plugin", "jq", "npm", "protoc"}, (*planner).planExternalTests},
+	{"external", []string{"chromium", "curl", "git", "grpc_python_plugin", "jq", "npm", "protoc", "weed"}, (*planner).planExternalTests},
 	{"clients", []string{"checkstyle", "git", "javac", "mvn", "mypy", "npm", "protoc"}, (*planner).planClientChecks},
 	{"limits", nil, func(p *planner) error {
 		return p.planSuite(suite{packagePatterns: []string{"./" + limitPackage}, namePattern: ".", tags: "external"})
@@ -115,7 +115,7 @@ func (p *planner) planExternalTests() error {
 		"*.js ../../internal/server/statuspage/assets/*.js")
 	node.directory, typeCheck.directory, typeCheck.prerequisites = "examples/node", "examples/node", []*job{node}
 	return p.planSuite(suite{
-		packagePatterns: []string{"./examples", "./test/manual", "./test/monitoring", "./test/compatibility"},
+		packagePatterns: []string{"./examples", "./test/manual", "./test/monitoring", "./test/compatibility", "./test/objectstorage"},
 		namePattern:     "^TestExternal", tags: "external", prerequisites: []*job{python, node},
 	})
 }

@@ -65,11 +65,11 @@ func (b *bucketStore) Create(ctx context.Context, name string, write func(io.Wri
 	go func() {
 		_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, reader, -1, minio.PutObjectOptions{PartSize: partSize, SendContentMd5: true})
 		err = b.convertError("write", name, err)
-		reader.CloseWithError(err)
+		_ = reader.CloseWithError(err)
 		uploaded <- err
 	}()
 	if err := write(writer); err != nil {
-		writer.CloseWithError(errWriteFailed)
+		_ = writer.CloseWithError(errWriteFailed)
 		<-uploaded
 		return err
 	}

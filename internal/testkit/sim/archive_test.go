@@ -310,7 +310,7 @@ func TestArchive_ReportsAGapAndContinuesAfterIt(t *testing.T) {
 				machine.startProcess()
 			}
 			time.Sleep(3 * time.Second)
-			require.NoError(s.t, s.trustDisksUntilLed())
+			require.NoError(s.t, s.trustDisksUntilLed(append(s.listDataShards(), keyspace.MetadataShard)...))
 			s.nodes[2].loseDisk()
 			s.nodes[2].startProcess()
 		}},
@@ -377,6 +377,10 @@ func TestArchive_KeepsEveryPointOfItsRetentionAndDeletesTheRest(t *testing.T) {
 		for index := range 40 {
 			s.applyOnAny(newPut(key, fmt.Sprint(index)), s.nodes...)
 			times = append(times, run.waitForPoint(maxPointAge))
+			if keepTime := time.Now().Add(time.Second - retention); keepTime.After(times[0]) {
+				_, _, err := directory.FindPoint(s.ctx, keepTime)
+				require.NoError(s.t, err)
+			}
 		}
 		run.stop()
 		for index, pointTime := range times {
@@ -488,5 +492,26 @@ func TestExport_ThatFailsLeavesNoRetention(t *testing.T) {
 			time.Sleep(20 * time.Millisecond)
 		}
 		require.Less(s.t, int64(s.nodes[0].requireStatus().LogBytes), 4*options.replayBudget)
+	})
+}
+
+func TestArchive_SelectsPointsByTheirTimeAfterClusterTimeIsSetBack(t *testing.T) {
+	const step = 10 * time.Minute
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		key, directory := s.getKey(testedShard, "key"), newBackupDirectory()
+		run := s.startArchive(directory, backup.ArchiveOptions{})
+		defer run.stop()
+		run.waitForPoint(maxPointAge)
+		var times []time.Time
+		for index, offset := range []time.Duration{step, 0, 0} {
+			s.acceptClocks(offset)
+			s.applyOnAny(newPut(key, fmt.Sprint(index)), s.nodes...)
+			// Most restore points are ahead, so a search of all would begin among them.
+			time.Sleep(maxPointAge + offset/20)
+			times = append(times, time.Now().Add(offset))
+		}
+		require.Equal(s.t, "1", s.readDataRecords(directory, times[1])[string(key)])
+		require.Equal(s.t, "2", s.readDataRecords(directory, times[2])[string(key)])
+		require.WithinDuration(s.t, time.Now(), time.UnixMilli(run.pointTimeMs.Load()), maxPointAge)
 	})
 }

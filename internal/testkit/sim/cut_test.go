@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
@@ -23,6 +24,7 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/kv"
+	"github.com/dorellpay/onelog/internal/logreader"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -258,14 +260,50 @@ func TestBackup_IsAPrefixOfTheHistoryUnderRandomFaults(t *testing.T) {
 	}
 }
 
-// The first cuts fail, because their holds end before the second step. The chains fill the
-// replay budget between two copies of the log, so the nodes must retain the entries for the backup.
-func TestBackup_IsAPrefixOfTheHistoryWithASlowLinkToOneLeader(t *testing.T) {
+// startLogCopy follows the log from now on. readRecords returns the data records that it has written up to a cut.
+func (s *simulation) startLogCopy() (readRecords func(*cluster.Cut) map[string]string, stop func()) {
+	admin := s.requireAdminClient(s.adminDialer.Dial)
+	start, err := logreader.TakeCut(s.ctx, admin)
+	require.NoError(s.t, err)
+	var mutex sync.Mutex
+	entries := make(map[uint32][]*raftpb.Entry)
+	stop = runInBackground(s.ctx, func(ctx context.Context) {
+		reader := logreader.Open(ctx, admin, logreader.Options{ReaderID: 1, Positions: start.Positions, OmitsCuts: true})
+		defer reader.Close()
+		for batch, err := reader.Read(ctx); ctx.Err() == nil && assert.NoError(s.t, err); batch, err = reader.Read(ctx) {
+			mutex.Lock()
+			for _, shard := range batch.Shards {
+				entries[shard.ShardID] = append(entries[shard.ShardID], shard.Entries...)
+			}
+			mutex.Unlock()
+		}
+	})
+	return func(cut *cluster.Cut) map[string]string {
+		time.Sleep(time.Second)
+		mutex.Lock()
+		defer mutex.Unlock()
+		records := make(map[string]string)
+		for _, shard := range s.listDataShards() {
+			for _, entry := range entries[shard][:cut.Positions[shard].Index-start.Positions[shard].Index] {
+				require.NoError(s.t, kv.VisitChanges(entry, func(change kv.Change) {
+					record, _ := keyspace.DecodeRecord(change.Record)
+					_ = newRecordCollector(records)(keyspace.GetKind(change.Key), change.Key[keyspace.PrefixSize:], record)
+				}))
+			}
+		}
+		return records
+	}, stop
+}
+
+// The first attempts fail, because their holds end before the second step.
+func TestTakeCut_IsAPrefixOfTheHistoryWithASlowLinkToOneLeader(t *testing.T) {
 	options := newCopysetOptions()
 	options.retentionBudget = 32 << 20
 	runScenario(t, options, func(s *simulation, leader *simNode, _ []*simNode) {
 		s.requireSeveralLeaders()
-		admin := s.requireObservedClient(func(address string, request any) {
+		readRecords, stopCopy := s.startLogCopy()
+		defer stopCopy()
+		admin := s.requireObservedClient(func(address string, _ any) {
 			if address == leader.getClientAddress() {
 				time.Sleep(150 * time.Millisecond)
 			}
@@ -273,8 +311,15 @@ func TestBackup_IsAPrefixOfTheHistoryWithASlowLinkToOneLeader(t *testing.T) {
 		chains, stopChains := s.startChains()
 		defer stopChains()
 		for range 3 {
-			ctx := cluster.WithRetryPolicy(s.ctx, cluster.RetryPolicy{Timeout: 10 * time.Second})
-			require.NoError(s.t, s.checkBackup(ctx, admin, chains, newBackupDirectory()))
+			minCounts, holdTimeout := listStepCounts(chains), 50*time.Millisecond
+			var cut *cluster.Cut
+			require.NoError(s.t, cluster.Retry(cluster.WithRetryPolicy(s.ctx, cluster.RetryPolicy{Timeout: 10 * time.Second}), func() (err error) {
+				cut, err = admin.TakeCut(s.ctx, admin.TakeSurvey(s.ctx), holdTimeout)
+				holdTimeout = min(2*holdTimeout, 500*time.Millisecond)
+				return err
+			}))
+			maxCounts := listStepCounts(chains)
+			s.checkChainRecords(chains, readRecords(cut), minCounts, maxCounts)
 		}
 	})
 }

@@ -1,0 +1,104 @@
+package archive
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+
+	"filippo.io/age"
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/snapshot"
+	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/storage/memtable"
+	"github.com/dorellpay/onelog/internal/storage/objectstore"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+func openArchive(t *testing.T, directory string, keys Keys) *Archive {
+	opened, err := Open(disk.NewOS(), directory, keys)
+	require.NoError(t, err)
+	return opened
+}
+
+func TestSegment_IsReadOnlyWithOneOfItsPrivateKeys(t *testing.T) {
+	var identities, recipients []string
+	for range 3 {
+		identity, err := age.GenerateHybridIdentity()
+		require.NoError(t, err)
+		identities, recipients = append(identities, identity.String()), append(recipients, identity.Recipient().String())
+	}
+	directory, secret := t.TempDir(), []byte("card-7Hq2Zx9Lw4Pk1Vb8")
+	writer, manifest := openArchive(t, directory, Keys{Recipients: recipients[:2]}), &Manifest{ArchiveID: 7, IsEncrypted: true}
+	body := &nodev1.SegmentBody{Shards: []*nodev1.SegmentBody_Shard{{Batch: &nodev1.EntryBatch{Entries: secret}}}}
+	data, err := writer.EncodeSegment(Segment{Header: &nodev1.SegmentHeader{ArchiveId: 7, Sequence: 1}, Body: body})
+	require.NoError(t, err)
+	require.False(t, bytes.Contains(data, secret))
+	require.NoError(t, writer.CreateSegment(t.Context(), 1, data))
+	require.NoError(t, writer.CreateSegment(t.Context(), 1, data), "a repeat after a lost reply")
+	require.ErrorIs(t, writer.CreateSegment(t.Context(), 1, data[1:]), ErrConflict)
+	require.NoError(t, writer.VerifySegment(t.Context(), 7, 1))
+	for index, identity := range append(identities, "") {
+		segment, err := openArchive(t, directory, Keys{Identities: identity}).ReadSegment(t.Context(), manifest, 1)
+		if index < 2 {
+			require.NoError(t, err)
+			require.Equal(t, secret, segment.Body.Shards[0].Batch.Entries)
+		} else {
+			require.ErrorIs(t, err, ErrNoIdentity)
+		}
+	}
+	for _, keys := range []Keys{{Recipients: identities[:1]}, {Identities: identities[0] + "X"}, {Identities: recipients[0]}} {
+		_, err := Open(disk.NewOS(), directory, keys)
+		require.Error(t, err)
+		require.NotContains(t, err.Error(), identities[0][20:])
+	}
+}
+
+// overwritingStore ignores If-None-Match.
+type overwritingStore struct{ objectstore.Store }
+
+func (s overwritingStore) CreateExclusive(ctx context.Context, name string, data []byte) error {
+	return s.Create(ctx, name, func(output io.Writer) error {
+		_, err := output.Write(data)
+		return err
+	})
+}
+
+func TestCheckExclusiveCreation_RefusesAStoreThatOverwrites(t *testing.T) {
+	opened := openArchive(t, t.TempDir(), Keys{})
+	_, err := opened.CreateLabel(t.Context(), 1)
+	require.NoError(t, err)
+	require.NoError(t, opened.CheckExclusiveCreation(t.Context()))
+	opened.store = overwritingStore{opened.store}
+	require.ErrorContains(t, opened.CheckExclusiveCreation(t.Context()), "ignores If-None-Match")
+}
+
+func TestMergeRuns_ReturnsTheLastRecordOfEachKeyInOrder(t *testing.T) {
+	file := &runFile{create: func() (ScratchFile, error) { return os.CreateTemp(t.TempDir(), "") }}
+	defer file.close()
+	random, expected := rand.New(rand.NewPCG(1, 0)), map[string]string{}
+	var readers []snapshot.RecordReader
+	for range 20 {
+		table := memtable.New()
+		for range random.IntN(4) * 300 {
+			key, record := fmt.Sprint("key", random.IntN(2000)), bytes.Repeat([]byte{byte(random.Int())}, random.IntN(4)*100)
+			table.Put([]byte(key), record)
+			expected[key] = string(record)
+		}
+		run, err := file.writeRun(snapshot.NewTableReader(table))
+		require.NoError(t, err)
+		readers = append(readers, file.newRunReader(run))
+	}
+	readRecord := mergeRuns(readers)
+	for _, expectedKey := range append(slices.Sorted(maps.Keys(expected)), "") {
+		key, record, err := readRecord()
+		require.NoError(t, err)
+		require.Equal(t, []string{expectedKey, expected[expectedKey]}, []string{string(key), string(record)})
+	}
+}
