@@ -10,7 +10,11 @@ import (
 
 	"github.com/dorellpay/onelog/internal/bench"
 	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/servercmd"
 )
+
+// benchHeapSize is about the largest heap of a generator with many clients, whose state for each shard is never in the TLB.
+const benchHeapSize = 3 << 30
 
 func init() { rootCommand.AddCommand(newBenchCommand()) }
 
@@ -74,6 +78,9 @@ func runBench(command *cobra.Command, options benchOptions) error {
 	}
 	if options.connect.Client, err = options.client.getClientConfig(); err != nil {
 		return err
+	}
+	if options.connect.ClientCount > 1 {
+		servercmd.AdviseHugePages(benchHeapSize)
 	}
 	options.connect.Timeout = options.load.Timeout
 	connection, err := bench.Connect(command.Context(), options.connect)

@@ -190,7 +190,7 @@ func (o *serverOptions) configureRuntime() {
 	limit := max(budget-budget/64-executableReserve, budget/2)
 	limit = max(limit-getForeignBytes(o.config.Node.GetCacheSize()), limit/2)
 	// Huge pages round up, so they get only part of the budget.
-	adviseHugePages(min(budget*7/8, limit))
+	AdviseHugePages(min(budget*7/8, limit))
 	debug.SetMemoryLimit(limit)
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(gcPercent)

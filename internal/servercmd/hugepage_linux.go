@@ -23,13 +23,13 @@ const (
 // addressRange is memory of the heap, without a pointer that would keep it allocated.
 type addressRange struct{ start, size uintptr }
 
-// adviseHugePages asks for huge pages on the next size bytes of the heap. A
+// AdviseHugePages asks for huge pages on the next size bytes of the heap. A
 // write touches cold state in five processes, so TLB misses are about a tenth
 // of its cost: see journal/write-path-cpu.md.
 //
 // The advice belongs to the addresses, which the runtime reuses. The chunks are
 // never touched, so they take no memory.
-func adviseHugePages(size int64) {
+func AdviseHugePages(size int64) {
 	var chunks [][]byte
 	for range size / hugePageChunkSize {
 		chunks = append(chunks, make([]byte, hugePageChunkSize))

@@ -2,4 +2,5 @@
 
 package servercmd
 
-func adviseHugePages(int64) {}
+// AdviseHugePages does nothing on this system.
+func AdviseHugePages(int64) {}
