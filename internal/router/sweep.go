@@ -24,20 +24,37 @@ const (
 //
 // With many clients nearly every call is alone in its shard. Visiting each in every sweep would cost the rate times
 // the latency, so a slow cluster would take the CPU of its clients. A shard is therefore left out while it is quiet:
-// all its calls wait for a leader that keeps sending, none is near its deadline, and nothing has called requestVisit.
+// all its calls wait for a usable leader or for their backoff, none is at its deadline, and nothing has called requestVisit.
 // Deciding that reads neither the shard nor its calls.
 type activeShard struct {
 	shard *shard
 	// leader is nil unless the shard can be quiet until quietUntil.
-	leader     *link
-	quietUntil time.Duration
-	id         uint32
+	leader, standby *link
+	// dispatchedAt is that of the oldest attempt, or never.
+	quietUntil, dispatchedAt time.Duration
+	id                       uint32
 }
 
-func (r *Router) isQuiet(active activeShard, now time.Duration) bool {
-	l := active.leader
-	return l != nil && now < active.quietUntil && !r.needsVisit[active.id-1].Load() &&
-		l.isUsable() && l.pingedAt.Load() == 0 && now-time.Duration(l.receivedAt.Load()) < l.getPingDelay()
+// skipVisit reports whether the shard is still quiet, after it has checked the links as a visit would.
+func (r *Router) skipVisit(active activeShard, now time.Duration) (isQuiet bool) {
+	if active.leader == nil || now >= active.quietUntil || r.needsVisit[active.id-1].Load() {
+		return false
+	}
+	if active.dispatchedAt != never {
+		active.leader.checkAnswers(active.standby, now-active.dispatchedAt, now)
+	}
+	return active.leader.isUsable() && (active.leader.pingedAt.Load() == 0 || active.standby.isResponsive())
+}
+
+// checkAnswers pings a link on which an attempt has waited, if it is silent.
+func (l *link) checkAnswers(standby *link, waited, now time.Duration) {
+	if waited >= l.getPingDelay() || l.pingedAt.Load() != 0 {
+		l.checkLiveness(now)
+		// If the standby has failed too, no push would come.
+		if l.pingedAt.Load() != 0 {
+			standby.checkLiveness(now)
+		}
+	}
 }
 
 // requestVisit follows a new attempt, the end of one without a result, and a change of the leader. It requires s.mutex.
@@ -51,13 +68,18 @@ func (s *shard) requestVisit() {
 // no longer than its newest call has waited.
 func (s *shard) describeActivity(now time.Duration) activeShard {
 	s.router.needsVisit[s.id-1].Store(false)
-	active := activeShard{shard: s, id: s.id}
+	active := activeShard{shard: s, id: s.id, standby: s.standby, dispatchedAt: never}
 	if s.callCount > minSweptCount {
 		return active
 	}
 	active.quietUntil = now + min(now-s.tail.startedAt, sweepsPerCycle*sweepInterval)
 	for c := s.head; c != nil; c = c.next {
-		if c.link != s.leader || c.acceptsFollower {
+		switch {
+		case c.link == nil && now < c.retryAt:
+			active.quietUntil = min(active.quietUntil, c.retryAt)
+		case c.link == s.leader && !c.acceptsFollower:
+			active.dispatchedAt = min(active.dispatchedAt, c.dispatchedAt)
+		default:
 			return active
 		}
 		active.quietUntil = min(active.quietUntil, cmp.Or(c.deadline, never), cmp.Or(c.expiresAt, never))
@@ -109,7 +131,8 @@ func (r *Router) runSweeps() {
 
 		remaining := shards[:0]
 		for _, active := range shards {
-			if !r.isQuiet(active, now) {
+			isQuiet := r.skipVisit(active, now)
+			if !isQuiet {
 				var ended []*call
 				ended, active = active.shard.sweepShard(now)
 				deliverResponses(ended)
@@ -175,13 +198,7 @@ func (s *shard) sweepCalls(next *call, idleLimit int, now time.Duration, ended [
 // checkAttempt withdraws an attempt that another node can take over.
 func (s *shard) checkAttempt(c *call, now time.Duration) {
 	waited := now - c.dispatchedAt
-	if waited >= c.link.getPingDelay() || c.link.pingedAt.Load() != 0 {
-		c.link.checkLiveness(now)
-		// If the standby has failed too, no push would come.
-		if c.link.pingedAt.Load() != 0 {
-			s.standby.checkLiveness(now)
-		}
-	}
+	c.link.checkAnswers(s.standby, waited, now)
 	switch isUsable := c.link.isUsable(); {
 	case c.acceptsFollower:
 		if c.link.isResponsive() {
