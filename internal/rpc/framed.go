@@ -167,12 +167,12 @@ func (d *FrameDecoder) DecodeBatch(input []byte, batch *onelogv1.ResponseBatch) 
 		d.message, d.isFinal, consumedSize = make([]byte, 0, size), isFinal, FrameHeaderSize
 	}
 	size := min(len(input)-consumedSize, cap(d.message)-len(d.message))
-	message := append(d.message, input[consumedSize:consumedSize+size]...)
+	d.message = append(d.message, input[consumedSize:consumedSize+size]...)
 	consumedSize += size
-	if len(message) < cap(message) {
-		d.message = message
+	if len(d.message) < cap(d.message) {
 		return consumedSize, false, nil
 	}
+	message := d.message
 	d.message, d.hasEnded = nil, d.isFinal
 	switch {
 	case !d.isFinal:
