@@ -171,7 +171,7 @@ func TestFeedCommand_ContinuesFromItsCursorFile(t *testing.T) {
 func TestFeed_ShowsOnlyWhatTheCertificateMayRead(t *testing.T) {
 	c := startSecureCluster(t)
 	for _, name := range []string{"writer", "monitor", "other", "nightly"} {
-		require.Contains(t, c.runCommand(t, name, 1, "feed", "--prefix", "{a}/").stderr, "no read permission", name)
+		require.Contains(t, c.runCommand(t, name, 1, "feed", "--prefix", "{a}/", "--until-cut").stderr, "no read permission", name)
 	}
 	c.servers[0].newHTTPClient(c.loadConfig(t, "reader")).RequireStatus(t, http.StatusForbidden, http.MethodGet, "/v1/changes?prefix=%7Ba%7D", "")
 

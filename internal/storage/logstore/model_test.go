@@ -302,6 +302,7 @@ func (h *harness) verifyEntries() {
 	for id := range h.getState().shards {
 		require.NoError(h.t, h.readShard(id))
 	}
+	h.verifyRanges()
 }
 
 // operation is one step of a generated workload.

@@ -27,6 +27,7 @@ const (
 type Replica struct {
 	Cursor      string
 	ChangeCount int
+	hasCut      bool
 	// records has the last change of each key that exists.
 	records map[string]*onelogv1.Change
 	// indexes has, by shard, the index of the last change set of an earlier batch.
@@ -56,6 +57,9 @@ func (r *Replica) ApplyBatch(batch *onelogv1.ChangeBatch) error {
 		if set.Index < r.indexes[set.Shard] || set.Index == earlierIndexes[set.Shard] && !set.IsSnapshot {
 			return fmt.Errorf("shard %d has index %d after index %d", set.Shard, set.Index, r.indexes[set.Shard])
 		}
+		if set.IsSnapshot && r.hasCut {
+			return fmt.Errorf("shard %d has a snapshot after a cut", set.Shard)
+		}
 		r.indexes[set.Shard] = set.Index
 		for _, change := range set.Changes {
 			if err := checkChange(r.records[string(change.Key)], change, set.IsSnapshot); err != nil {
@@ -67,7 +71,7 @@ func (r *Replica) ApplyBatch(batch *onelogv1.ChangeBatch) error {
 			}
 		}
 	}
-	r.Cursor = batch.Cursor
+	r.Cursor, r.hasCut = batch.Cursor, r.hasCut || batch.Cut != nil
 	return nil
 }
 

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -325,5 +326,97 @@ func TestFeed_DeliversASingleWriteToAnIdleShardPromptly(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 			require.Equal(s.t, count+1, changeCount.Load())
 		}
+	})
+}
+
+func TestFeed_HasNoHalfTransactionAtACutWhileAParticipantStalls(t *testing.T) {
+	runScenario(t, newFeedOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
+		s.requireSeveralLeaders()
+		s.stopWorkload()
+		defer runInBackground(s.ctx, func(ctx context.Context) { feedtest.RunTransfers(ctx, s.clients[1], 12, 5*time.Millisecond, s.options.seed) })()
+		replica := feedtest.NewReplica()
+		var cutCount atomic.Int64
+		defer runInBackground(s.ctx, func(ctx context.Context) {
+			assert.ErrorIs(s.t, s.readFeedUntil(ctx, replica, client.FeedOptions{FromSnapshot: true}, func(batch *onelogv1.ChangeBatch) bool {
+				if batch.Cut != nil {
+					cutCount.Add(1)
+					assert.NoError(s.t, replica.CheckBalances())
+				}
+				return false
+			}), context.Canceled)
+		})()
+		time.Sleep(4 * time.Second)
+		require.GreaterOrEqual(s.t, cutCount.Load(), int64(3))
+		placement := s.requireAdminClient(s.adminDialer.Dial).GetTopology().Shards[testedShard].NodeIds
+		for range 4 {
+			for _, nodeID := range placement {
+				s.nodes[nodeID-1].stallDisk(1500*time.Millisecond, func(string) bool { return true })
+			}
+			time.Sleep(2300 * time.Millisecond)
+		}
+		s.startWorkload()
+	})
+}
+
+func TestFeed_SeparatesTheRequestsOfOneEntry(t *testing.T) {
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		const requestCount = 60
+		s.createWorkload()
+		replica := feedtest.NewReplica()
+		require.NoError(s.t, s.readFeedUntilCut(replica, client.FeedOptions{}))
+		expected := map[string]string{}
+		var group sync.WaitGroup
+		for index := range requestCount {
+			message := newPut(s.getKey(testedShard, fmt.Sprint("key", index)), "value")
+			key := string(message.Operations[0].Key)
+			switch index % 3 {
+			case 0:
+				expected[key] = ""
+			case 1:
+				message.Idempotency, message.Operations[0].Condition = &onelogv1.Idempotency{Key: []byte("declined")}, onelogv1.Condition_CONDITION_PRESENT
+			case 2:
+				message.Idempotency, expected[key] = &onelogv1.Idempotency{Key: []byte(key)}, key
+			}
+			group.Add(1)
+			s.clients[0].Submit(s.ctx, message, func(*onelogv1.Response) { group.Done() })
+		}
+		group.Wait()
+		actual, indexes := map[string]string{}, map[uint64]bool{}
+		require.NoError(s.t, s.readFeedUntil(s.ctx, replica, client.FeedOptions{}, func(batch *onelogv1.ChangeBatch) bool {
+			for _, set := range batch.ChangeSets {
+				require.Len(s.t, set.Changes, 1)
+				actual[string(set.Changes[0].Key)], indexes[set.Index] = string(set.IdempotencyKey), true
+			}
+			return batch.Cut != nil
+		}))
+		require.Equal(s.t, expected, actual)
+		require.Less(s.t, len(indexes), len(expected)/2)
+	})
+}
+
+func TestFeed_ContinuesOnAnotherNodeAfterACrash(t *testing.T) {
+	options := newFeedOptions()
+	options.nodeCount, options.shardCount = 3, 2
+	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+		s.stopWorkload()
+		replica, key := feedtest.NewReplica(), s.getKey(testedShard, "counter")
+		require.NoError(s.t, s.readFeedUntilCut(replica, client.FeedOptions{}))
+		defer runInBackground(s.ctx, func(context.Context) {
+			for _, crashed := range s.nodes {
+				s.applyRequest(newIncrement(key))
+				time.Sleep(time.Second)
+				crashed.crashProcess(simdisk.PowerLoss)
+				s.applyRequest(newIncrement(key))
+				crashed.startProcess()
+				s.waitUntilHealthy()
+			}
+			s.applyRequest(newIncrement(key))
+		})()
+		ctx, cancel := context.WithTimeout(s.ctx, recoveryTimeout)
+		defer cancel()
+		require.NoError(s.t, s.readFeedUntil(ctx, replica, client.FeedOptions{}, func(*onelogv1.ChangeBatch) bool {
+			return replica.GetLastingRecords()[string(key)] == "7"
+		}))
+		s.startWorkload()
 	})
 }

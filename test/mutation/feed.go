@@ -1,0 +1,58 @@
+package main
+
+func init() { mutations = append(mutations, feedMutations...) }
+
+func listFeedTest(name string) []testName {
+	return []testName{{"internal/testkit/sim", "TestFeed_" + name}}
+}
+
+var feedPermissionTest = []testName{{"test/api", "TestFeed_ShowsOnlyWhatTheCertificateMayRead"}}
+
+// feedMutations each break one promise of the change feed.
+var feedMutations = []mutation{
+	{
+		name:         "feed_has_uncommitted_entries",
+		replacements: []replacement{{"internal/node/read_log.go", "	if lastIndex <= position.Index &&", "	if lastIndex = hosted.GetLastIndex(); lastIndex <= position.Index &&"}},
+		tests:        listFeedTest("OmitsTheUncommittedEntriesOfAMinority"),
+	},
+	{
+		name:         "feed_ignores_history",
+		replacements: []replacement{{"internal/logreader/source.go", "if failure == nodev1.ShardLog_FAILURE_OTHER_HISTORY {", "if false {"}, {"internal/logreader/cuts.go", "shard.term != 0 &&", "false &&"}},
+		tests:        listFeedTest("RefusesACursorFromBeforeARecovery"),
+	},
+	{
+		name:         "feed_drops_truncated_shard",
+		replacements: []replacement{{"internal/logreader/source.go", "r.endShard(shard, ErrTruncated)", "delete(r.shards, shard.id)"}},
+		tests:        listFeedTest("FailsBehindTheRetentionBudgetAndPinsNoLog"),
+	},
+	{
+		name:         "feed_passes_its_cuts",
+		replacements: []replacement{{"internal/feed/feed.go", " && s.cursor.isAtCut(batch.Cut.Positions)", ""}, {"internal/logreader/cuts.go", "if isReachable && !isReached {", "if false {"}},
+		tests:        listFeedTest("SharesTheShardsAndTheCutsBetweenConsumers"),
+	},
+	{
+		name:         "feed_cut_has_half_a_transaction",
+		replacements: []replacement{{"internal/shard/cut.go", "HasPartialTransactions: s.hasOpenDecisions(), ", ""}},
+		tests:        listFeedTest("HasNoHalfTransactionAtACutWhileAParticipantStalls"),
+	},
+	{
+		name:         "feed_snapshot_resumes_with_a_gap",
+		replacements: []replacement{{"internal/feed/snapshot.go", "missingCount > 0; {", "false; {"}},
+		tests:        listFeedTest("ContinuesAnInterruptedSnapshotWithoutAGap"),
+	},
+	{
+		name:         "feed_client_repeats_its_first_cursor",
+		replacements: []replacement{{"client/feed.go", "request.Cursor, batchCount = batch.Cursor, batchCount+1", "batchCount++"}},
+		tests:        listFeedTest("ContinuesOnAnotherNodeAfterACrash"),
+	},
+	{
+		name:         "feed_reveals_shared_idempotency_key",
+		replacements: []replacement{{"internal/feed/decode.go", " && !current.hasHiddenKeys", ""}},
+		tests:        feedPermissionTest,
+	},
+	{
+		name:         "feed_needs_no_permission_for_prefix",
+		replacements: []replacement{{"internal/server/feed.go", "}}); refusal != nil {", "}}); false {"}},
+		tests:        feedPermissionTest,
+	},
+}
