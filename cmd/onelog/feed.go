@@ -171,9 +171,9 @@ func (f *feedCommand) readCluster(ctx context.Context) error {
 	options.Cursor = f.output.cursor
 	options.OnRetry = func(err error) {
 		failureTime = cmp.Or(failureTime, time.Now())
-		if elapsed := time.Since(failureTime); elapsed >= f.timeout {
+		if time.Since(failureTime) >= f.timeout {
 			cancel(fmt.Errorf("no node has served the feed for %s; last error: %w", f.timeout, err))
-		} else if elapsed >= retryNoticeDelay {
+		} else {
 			limiter.Do(func() {
 				fmt.Fprintf(f.ErrOrStderr(), "Retrying (--timeout %s): %s\n", f.timeout, escapeText(err.Error()))
 			})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -106,10 +107,7 @@ func (b *batchBuilder) addEntry(shardID uint32, entry *raftpb.Entry) error {
 			current.hasHiddenKeys = current.hasHiddenKeys || b.mayRead != nil && !b.mayRead(key)
 		// Without summaries, which a leader omits until it knows of format version 5, the key could be another request's.
 		case kind == keyspace.KindIdempotency && current.changeSet != nil && !current.hasHiddenKeys && current.number != 0:
-			decoder := wire.NewDecoder(key)
-			decoder.ReadBytes()
-			current.changeSet.IdempotencyKey = key[len(key)-decoder.Len():]
-			b.sizeBytes += decoder.Len()
+			b.addIdempotencyKey(current.changeSet, key)
 		}
 		current.hasDataRecord = current.hasDataRecord || kind.IsUserData()
 	})
@@ -117,6 +115,19 @@ func (b *batchBuilder) addEntry(shardID uint32, entry *raftpb.Entry) error {
 		return fmt.Errorf("shard %d, index %d: %w", shardID, entry.GetIndex(), err)
 	}
 	return nil
+}
+
+// addIdempotencyKey takes the key of an idempotency record. Its partition key may be another tenant's, which the request has only read.
+func (b *batchBuilder) addIdempotencyKey(set *onelogv1.ChangeSet, recordKey []byte) {
+	decoder := wire.NewDecoder(recordKey)
+	partitionKey := decoder.ReadBytes()
+	isInPartition := func(change *onelogv1.Change) bool {
+		return bytes.Equal(keyspace.GetPartitionKey(change.Key), partitionKey)
+	}
+	// Only a consumer that may read every key may read the empty one.
+	if b.mayRead == nil || b.mayRead(nil) || slices.ContainsFunc(set.Changes, isInPartition) {
+		set.IdempotencyKey, b.sizeBytes = recordKey[len(recordKey)-decoder.Len():], b.sizeBytes+decoder.Len()
+	}
 }
 
 func (b *batchBuilder) addRequestChange(current *requestState, key []byte, logged *kv.Change) error {

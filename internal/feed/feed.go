@@ -8,7 +8,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -30,6 +29,8 @@ const (
 	heartbeatInterval = 500 * time.Millisecond
 	// startTimeout bounds the wait for the first cut of a feed without a cursor.
 	startTimeout = 8 * time.Second
+	// outageTimeout ends a feed that cannot read a shard. This node may be the one that is cut off, and its heartbeats would hide that.
+	outageTimeout = 10 * time.Second
 	// The nodes retain the entries of the last one to two releaseIntervals, because a consumer restarts from a cursor that it has stored.
 	releaseInterval = 5 * time.Second
 )
@@ -57,13 +58,20 @@ type stream struct {
 	consumer Consumer
 
 	// mutex guards the remaining fields, and is held during Send.
-	mutex    sync.Mutex
+	mutex    channelMutex
 	cursor   cursor
 	builder  batchBuilder
 	sendTime time.Time
 	// failure is set once the cursor may be ahead of what was sent. Nothing is sent after it.
 	failure error
 }
+
+// channelMutex has capacity 1. Simulated time stands still while a goroutine waits for a sync.Mutex, and Send may wait for a timeout.
+type channelMutex chan struct{}
+
+func (m channelMutex) Lock() { m <- struct{}{} }
+
+func (m channelMutex) Unlock() { <-m }
 
 // newStream selects the consumer's shards, and loads its cursor if it has one.
 func newStream(consumer Consumer, clusterID uint64, shardCount uint32) (*stream, error) {
@@ -79,7 +87,7 @@ func newStream(consumer Consumer, clusterID uint64, shardCount uint32) (*stream,
 		endShardID = firstShardID + 1
 	}
 	s := &stream{
-		consumer: consumer, builder: batchBuilder{prefix: request.Prefix, mayRead: consumer.MayRead},
+		consumer: consumer, mutex: make(channelMutex, 1), builder: batchBuilder{prefix: request.Prefix, mayRead: consumer.MayRead},
 		cursor: cursor{
 			clusterID: clusterID, consumerID: rand.Uint64(), shardCount: shardCount, firstShardID: firstShardID,
 			shards: make([]shardCursor, endShardID-firstShardID),
@@ -114,7 +122,7 @@ func Serve(ctx context.Context, client *cluster.Client, consumer Consumer) error
 		return err
 	}
 	reader := logreader.Open(ctx, client, logreader.Options{
-		ReaderID: s.getReaderID(), PrefersLeaders: true, NeedsWholeTransactions: true,
+		ReaderID: s.getReaderID(), PrefersLeaders: true, NeedsWholeTransactions: true, OutageTimeout: outageTimeout,
 		Positions: slices.DeleteFunc(s.cursor.listPositions(), func(position *nodev1.CutPosition) bool {
 			return s.cursor.getShard(position.ShardId).isInSnapshot
 		}),

@@ -20,6 +20,7 @@ const chunkTimeout = 30 * time.Second
 // copySnapshots sends the records of the shards that lack some, one shard at a time. reader follows each shard from the end
 // of its snapshot on, so the nodes must retain a shard's entries only for the duration of its own snapshot.
 func (s *stream) copySnapshots(ctx context.Context, client *cluster.Client, reader *logreader.Reader) error {
+	ctx = cluster.WithRetryPolicy(ctx, cluster.RetryPolicy{Timeout: outageTimeout})
 	for offset := range s.cursor.shards {
 		shardID := s.cursor.firstShardID + uint32(offset)
 		if current := s.copyShardCursor(shardID); current.hasPosition && !current.isInSnapshot {
@@ -96,7 +97,7 @@ func (c *snapshotCopier) beginSnapshot(ctx context.Context, state *nodev1.Applie
 	if earlier.historyNumber != c.position.HistoryNumber || earlier.index > state.Index {
 		return &logreader.ShardError{ShardID: c.shardID, Index: earlier.index, Err: logreader.ErrHistoryChanged}
 	}
-	reader := logreader.Open(ctx, c.client, logreader.Options{OmitsCuts: true, Positions: []*nodev1.CutPosition{
+	reader := logreader.Open(ctx, c.client, logreader.Options{OmitsCuts: true, OutageTimeout: outageTimeout, Positions: []*nodev1.CutPosition{
 		{ShardId: c.shardID, HistoryNumber: earlier.historyNumber, Index: earlier.index, Term: earlier.term},
 	}})
 	defer reader.Close()

@@ -156,7 +156,7 @@ func (r *Reader) popReachedCut() *cluster.Cut {
 			target := cut.Positions[shard.id]
 			isReached = isReached && shard.index == target.Index
 			isReachable = isReachable && shard.historyNumber == target.HistoryNumber &&
-				(shard.index == target.Index || shard.index < target.Index && shard.failedRoundCount == 0)
+				(shard.index == target.Index || shard.index < target.Index && shard.outageTime.IsZero())
 		}
 		if isReachable && !isReached {
 			return nil

@@ -21,9 +21,11 @@ var (
 	ErrTruncated = errors.New("the nodes no longer have the next log entry")
 	// ErrHistoryChanged means that the shard's log is not the one of the position.
 	ErrHistoryChanged = errors.New("recover, restore or trust-disks has replaced the shard's log")
+	// ErrUnavailable follows Options.OutageTimeout.
+	ErrUnavailable = errors.New("no replica with a leader has answered")
 )
 
-// ShardError ends the reading of one shard. Err is ErrTruncated or ErrHistoryChanged.
+// ShardError ends the reading of one shard. Err is one of this package's errors.
 type ShardError struct {
 	ShardID uint32
 	// Index is that of the last entry that was returned.
@@ -62,6 +64,8 @@ type Options struct {
 	PrefersLeaders bool
 	// NeedsWholeTransactions makes the reader return no cut with HasPartialTransactions.
 	NeedsWholeTransactions bool
+	// OutageTimeout, unless 0, ends a shard whose replicas have all failed for that long.
+	OutageTimeout time.Duration
 	// OmitsCuts makes a reader that takes and returns no cuts.
 	OmitsCuts bool
 }
@@ -142,7 +146,7 @@ func (r *Reader) AddShard(position *nodev1.CutPosition) {
 
 func (r *Reader) signalChange() { wakeup.Signal(r.hasChanged) }
 
-// Read waits for the next batch, however long the cluster is unavailable. After a *ShardError, the reader continues
+// Read waits for the next batch. After a *ShardError, the reader continues
 // without that shard, and after the end of ctx it has lost nothing. Any other error is permanent.
 func (r *Reader) Read(ctx context.Context) (*Batch, error) {
 	timer := time.NewTimer(pollInterval)

@@ -23,8 +23,8 @@ const (
 	pollInterval = 20 * time.Millisecond
 	// retryInterval separates two rounds over the replicas of a shard, or over the publishers.
 	retryInterval = 250 * time.Millisecond
-	// While most replicas have truncated an entry, the reader waits this many rounds for those that do not answer.
-	maxTruncatedRoundCount = 40
+	// While most replicas have truncated an entry, the reader waits this long for those that do not answer.
+	truncationTimeout = 5 * time.Second
 	// A call's timeout doubles each time that it expires, because a large response may take long on a slow link.
 	minCallTimeout, maxCallTimeout = time.Second, 32 * time.Second
 	// maxSourceLag is the time after a cut by which a replica must have it, or another one is read.
@@ -44,8 +44,8 @@ type followedShard struct {
 	retryTime time.Time
 	// failures has, by node ID, the replicas that have failed since the last success.
 	failures map[uint32]nodev1.ShardLog_Failure
-	// failedRoundCount counts the times that all replicas have failed since the last success.
-	failedRoundCount int
+	// outageTime is when all replicas had first failed since the last success, or zero.
+	outageTime time.Time
 	// isRequested is set until the reader has accepted the response of the call for this shard.
 	isRequested bool
 }
@@ -201,7 +201,7 @@ func (r *Reader) acceptResponse(call *response) (accepted []ShardEntries) {
 			shard.index, shard.term = last.GetIndex(), last.GetTerm()
 		}
 		if len(result.entries) > 0 || result.failure == nodev1.ShardLog_FAILURE_NONE {
-			shard.failures, shard.failedRoundCount = nil, 0
+			shard.failures, shard.outageTime = nil, time.Time{}
 		}
 		if result.failure != nodev1.ShardLog_FAILURE_NONE {
 			from.failureTime = time.Now()
@@ -236,13 +236,18 @@ func (r *Reader) changeSource(shard *followedShard, failure nodev1.ShardLog_Fail
 			truncatedCount++
 		}
 	}
-	shard.failedRoundCount++
-	if truncatedCount == len(shard.failures) || 2*truncatedCount > len(shard.failures) && shard.failedRoundCount > maxTruncatedRoundCount {
-		r.endShard(shard, ErrTruncated)
-		return
+	if shard.outageTime.IsZero() {
+		shard.outageTime = time.Now()
 	}
-	shard.failures, shard.retryTime = nil, time.Now().Add(retryInterval)
-	r.chooseSource(shard)
+	switch outage := time.Since(shard.outageTime); {
+	case truncatedCount == len(shard.failures), 2*truncatedCount > len(shard.failures) && outage > truncationTimeout:
+		r.endShard(shard, ErrTruncated)
+	case r.options.OutageTimeout != 0 && outage > r.options.OutageTimeout:
+		r.endShard(shard, ErrUnavailable)
+	default:
+		shard.failures, shard.retryTime = nil, time.Now().Add(retryInterval)
+		r.chooseSource(shard)
+	}
 }
 
 func (r *Reader) endShard(shard *followedShard, err error) {

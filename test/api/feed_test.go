@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -184,10 +185,18 @@ func TestFeed_ShowsOnlyWhatTheCertificateMayRead(t *testing.T) {
 	} {
 		admin.RequireStatus(t, http.StatusOK, http.MethodPost, "/v1/txn", `{"operations":[`+write[1]+`]}`, devtest.IdempotencyKeyHeader, write[0])
 	}
-	require.Equal(t, []string{
+	expected := []string{
 		`"changes":[{"type":"put","key":"{a}/own","value":"2","version":*}]}`,
 		`"idempotency_key":"own","changes":[{"type":"put","key":"{a}/own","value":"3","version":*}]}`,
-	}, listChangeLines(c.runCommand(t, "reader", 0, "feed", "--prefix", "{a}/own", "--cursor", cursor, "--until-cut").stdout))
+	}
+	// This idempotency key belongs to another partition key of the same shard, which the request only checks.
+	neighbor := "b"
+	for keyspace.GetShard(keyspace.GetSlot([]byte(neighbor)), 2) != keyspace.GetShard(keyspace.GetSlot([]byte("a")), 2) {
+		neighbor += "b"
+	}
+	admin.RequireStatus(t, http.StatusOK, http.MethodPost, "/v1/txn",
+		`{"operations":[{"check":{"key":"`+neighbor+`","if_absent":true}},{"put":{"key":"{a}/own","value":"2"}}]}`, devtest.IdempotencyKeyHeader, "neighbor")
+	require.Equal(t, append(expected, expected[0]), listChangeLines(c.runCommand(t, "reader", 0, "feed", "--prefix", "{a}/own", "--cursor", cursor, "--until-cut").stdout))
 	output := c.runCommand(t, "reader", 0, "feed", "--prefix", "{a}/", "--from-snapshot", "--until-cut").stdout
 	require.Len(t, listChangeLines(output), 3)
 	require.NotContains(t, output, "{a}x")

@@ -129,9 +129,14 @@ func (s *simulation) checkFeedUnderFaults(seed uint64) {
 	defer stopTransfers()
 	time.Sleep(time.Second)
 	replica, options, random, cutCount := feedtest.NewReplica(), client.FeedOptions{FromSnapshot: true}, rand.New(rand.NewPCG(seed, 1)), 0
+	require.NoError(s.t, s.readFeedUntilCut(replica, options))
+	require.NoError(s.t, replica.CheckBalances())
 	stopFeed := runInBackground(s.ctx, func(ctx context.Context) {
 		for ctx.Err() == nil {
-			// The consumer itself restarts too.
+			// The consumer itself restarts too, and sometimes without its copy.
+			if random.IntN(8) == 0 {
+				replica = feedtest.NewReplica()
+			}
 			err := s.readFeedUntil(ctx, replica, options, func(batch *onelogv1.ChangeBatch) bool {
 				if batch.Cut != nil {
 					cutCount++
@@ -163,7 +168,7 @@ func (s *simulation) checkFeedUnderFaults(seed uint64) {
 		}
 		return nil
 	})
-	require.Positive(s.t, cutCount)
+	require.NoError(s.t, replica.CheckBalances())
 	s.t.Logf("checked %d cuts and %d changes", cutCount, replica.ChangeCount)
 	s.startWorkload()
 }
@@ -333,7 +338,9 @@ func TestFeed_HasNoHalfTransactionAtACutWhileAParticipantStalls(t *testing.T) {
 	runScenario(t, newFeedOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
 		s.requireSeveralLeaders()
 		s.stopWorkload()
-		defer runInBackground(s.ctx, func(ctx context.Context) { feedtest.RunTransfers(ctx, s.clients[1], 12, 5*time.Millisecond, s.options.seed) })()
+		defer runInBackground(s.ctx, func(ctx context.Context) {
+			feedtest.RunTransfers(ctx, s.clients[1], 12, 5*time.Millisecond, s.options.seed)
+		})()
 		replica := feedtest.NewReplica()
 		var cutCount atomic.Int64
 		defer runInBackground(s.ctx, func(ctx context.Context) {
@@ -418,5 +425,53 @@ func TestFeed_ContinuesOnAnotherNodeAfterACrash(t *testing.T) {
 			return replica.GetLastingRecords()[string(key)] == "7"
 		}))
 		s.startWorkload()
+	})
+}
+
+func TestFeed_LeavesANodeThatIsCutOffFromItsPeers(t *testing.T) {
+	options := newOptions()
+	options.retentionBudget = 64 << 20
+	runIdleCluster(t, options, func(s *simulation) {
+		s.createWorkload()
+		ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
+		defer cancel()
+		batches, err := onelogv1.NewFeedClient(s.nodes[0].connection).ReadChanges(ctx, &onelogv1.ChangesRequest{})
+		require.NoError(s.t, err)
+		_, err = batches.Recv()
+		require.NoError(s.t, err)
+		s.isolateNodes(s.nodes[0])
+		for err == nil {
+			_, err = batches.Recv()
+		}
+		require.ErrorContains(s.t, err, "no replica with a leader has answered")
+		s.healNetwork()
+	})
+}
+
+func TestFeed_RefusesConsumersBeyondTheLimitAndDropsAStalledOne(t *testing.T) {
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		s.createWorkload()
+		ctx, cancel := context.WithCancel(s.ctx)
+		defer cancel()
+		openFeed := func() error {
+			connection, err := s.adminDialer.Dial(s.nodes[0].getClientAddress())
+			require.NoError(s.t, err)
+			context.AfterFunc(ctx, func() { _ = connection.Close() })
+			batches, err := onelogv1.NewFeedClient(connection).ReadChanges(ctx, &onelogv1.ChangesRequest{FromSnapshot: true})
+			if err == nil {
+				_, err = batches.Recv()
+			}
+			return err
+		}
+		// The snapshot exceeds the flow-control window of a consumer that reads nothing.
+		for index := range 100 {
+			s.applyRequest(newPut(s.getKey(testedShard, fmt.Sprint("large", index)), strings.Repeat("x", 60<<10)))
+		}
+		for range 4 {
+			require.NoError(s.t, openFeed())
+		}
+		require.ErrorContains(s.t, openFeed(), "which is its limit")
+		time.Sleep(70 * time.Second)
+		require.NoError(s.t, openFeed())
 	})
 }

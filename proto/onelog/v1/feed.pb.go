@@ -336,7 +336,7 @@ type ChangeSet struct {
 	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The shard's time in Unix milliseconds.
 	TimeMs uint64 `protobuf:"varint,3,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	// Empty if the request had none, or if it has also changed a key that the caller may not read.
+	// Empty if the request had none, or if it belongs to keys that the caller may not read.
 	IdempotencyKey []byte `protobuf:"bytes,4,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
 	// Shared by the parts of a transaction across shards, and otherwise 0.
 	TransactionId uint64 `protobuf:"fixed64,5,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
