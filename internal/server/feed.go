@@ -56,6 +56,8 @@ func (s *Server) serveFeed(ctx context.Context, call feedCall) *feed.Failure {
 	if s.feedCount.Add(1) > maxCount {
 		return &feed.Failure{Code: feed.CodeOverloaded, Message: fmt.Sprintf("the node serves %d feeds, which is its limit; use another node", maxCount)}
 	}
+	s.metrics.feedCount.Inc()
+	defer s.metrics.feedCount.Dec()
 	// Only the end of its connection interrupts a transfer on every interface.
 	timer := time.AfterFunc(transferTimeout, call.connection.closeStalled)
 	defer timer.Stop()

@@ -19,10 +19,10 @@ type protocolMetrics struct {
 }
 
 type metrics struct {
-	stream, unary, http          protocolMetrics
-	forwardedCount               prometheus.Counter
-	batchSize                    prometheus.Observer
-	streamCount, connectionCount prometheus.Gauge
+	stream, unary, http                     protocolMetrics
+	forwardedCount                          prometheus.Counter
+	batchSize                               prometheus.Observer
+	streamCount, feedCount, connectionCount prometheus.Gauge
 	// These count the connections that the server has closed.
 	idleConnectionCount, stalledConnectionCount prometheus.Counter
 }
@@ -76,6 +76,7 @@ func newMetrics(registry prometheus.Registerer, pools []budget.Pools, node Node)
 		batchSize: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "onelog_api_batch_requests", Help: "Requests per received stream message.", Buckets: prometheus.ExponentialBuckets(1, 2, 11),
 		}),
+		feedCount:   factory.NewGauge(prometheus.GaugeOpts{Name: "onelog_api_feeds", Help: "Change feeds that the node serves."}),
 		streamCount: factory.NewGauge(prometheus.GaugeOpts{Name: "onelog_api_streams", Help: "Open request streams."}),
 	}
 }
