@@ -17,6 +17,9 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
+// minSegmentTimeout ends a request that hangs, while the data at risk is still within its bound. It doubles for a slow link.
+const minSegmentTimeout = 2 * time.Second
+
 // errComplete ends the run of a backup.
 var errComplete = errors.New("the backup is complete")
 
@@ -139,7 +142,16 @@ func (a *archiver) createSegment(ctx context.Context, segment archive.Segment) e
 	if err != nil {
 		return err
 	}
-	return cluster.Retry(ctx, func() error { return a.archive.CreateSegment(ctx, segment.Header.Sequence, data) })
+	timeout := minSegmentTimeout
+	return cluster.Retry(ctx, func() error {
+		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		err := a.archive.CreateSegment(attemptCtx, segment.Header.Sequence, data)
+		if attemptCtx.Err() != nil {
+			timeout *= 2
+		}
+		return err
+	})
 }
 
 // isReachedBy reports whether the entries up to header bring every file to the positions of header.

@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,8 +71,7 @@ func (b *bucketStore) Create(ctx context.Context, name string, write func(io.Wri
 	}()
 	if err := write(writer); err != nil {
 		_ = writer.CloseWithError(errWriteFailed)
-		<-uploaded
-		return err
+		return cmp.Or(err, <-uploaded)
 	}
 	_ = writer.Close()
 	return <-uploaded

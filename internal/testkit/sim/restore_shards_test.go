@@ -4,10 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/archive"
@@ -16,6 +19,7 @@ import (
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/snapshot"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -151,5 +155,45 @@ func TestRestore_CommitsExactlyTheDecidedIntentsInMoreShards(t *testing.T) {
 				}
 			}
 		}
+	})
+}
+
+func TestRestore_ByTheNodesFindsEachDamagedObjectBeforeItChangesANode(t *testing.T) {
+	t.Parallel()
+	options := newOptions()
+	options.nodeCount, options.replicaCount = 3, 3
+	directory := options.shareArchive()
+	runBubble(t, options, func(s *simulation) {
+		run := s.startArchiveWith(clustertest.StartSimulatedNode(s.t, options.shardCount).Admin, directory, backup.ArchiveOptions{})
+		for range 4 {
+			run.waitForPoint(maxPointAge)
+		}
+		run.stop()
+		_, point, err := directory.FindPoint(s.ctx, time.Time{})
+		require.NoError(s.t, err)
+		var names []string
+		for _, file := range point.Shards {
+			names = append(names, file.Name)
+		}
+		for sequence := point.GetFirstSegment(); sequence <= point.LastSegment; sequence++ {
+			names = append(names, fmt.Sprintf("log/%012d", sequence))
+		}
+		s.startNodes()
+		restoreOptions := backup.RestoreOptions{Cluster: s.newInitOptions(s.adminDialer.Dial)}
+		for _, name := range names {
+			path := directory.Path + "/" + name
+			data, err := disk.ReadBytes(directory.FS, path)
+			require.NoError(s.t, err)
+			require.NoError(s.t, disk.ReplaceFile(directory.FS, path, slices.Clone(data[:len(data)-1])))
+			_, err = backup.Restore(s.newAdminContext(), directory, restoreOptions)
+			require.ErrorContains(s.t, err, "damaged or incomplete backup: "+path)
+			require.Equal(s.t, codes.DataLoss, status.Code(err), "the error is of a node")
+			require.Equal(s.t, nodev1.NodeStatus_STATE_EMPTY, s.nodes[0].requireStatus().State)
+			require.NoError(s.t, disk.ReplaceFile(directory.FS, path, data))
+		}
+		_, err = backup.Restore(s.newAdminContext(), directory, restoreOptions)
+		require.NoError(s.t, err)
+		s.waitUntilHealthy()
+		s.startWorkload()
 	})
 }
