@@ -515,3 +515,28 @@ func TestArchive_SelectsPointsByTheirTimeAfterClusterTimeIsSetBack(t *testing.T)
 		require.WithinDuration(s.t, time.Now(), time.UnixMilli(run.pointTimeMs.Load()), maxPointAge)
 	})
 }
+
+// The first node publishes the cuts, and each copyset has one leader.
+func TestArchive_HasARecentPointWhileAnyOneNodeHangs(t *testing.T) {
+	t.Parallel()
+	const pauseDuration, interval = 8 * time.Second, 100 * time.Millisecond
+	options := newCopysetOptions()
+	options.retentionBudget, options.workload.GroupCount = 32<<20, 1
+	runSimulation(t, options, func(s *simulation) {
+		run := s.startArchive(newBackupDirectory(), backup.ArchiveOptions{})
+		defer run.stop()
+		for _, machine := range s.nodes {
+			s.waitUntilHealthy()
+			run.waitForPoint(maxPointAge)
+			time.Sleep(rand.N(time.Second))
+			s.goroutines.Go(func() { machine.pauseProcess(pauseDuration) })
+			var maxAge time.Duration
+			for range (pauseDuration + maxPointAge) / interval {
+				time.Sleep(interval)
+				maxAge = max(maxAge, time.Since(time.UnixMilli(run.pointTimeMs.Load())))
+			}
+			s.t.Logf("while %s hangs, the age reaches %s", machine.host, maxAge)
+			assert.LessOrEqual(s.t, maxAge, maxPointAge, machine.host)
+		}
+	})
+}
