@@ -56,6 +56,8 @@ end of the object, and ends a listing without an error when its context ends. Bo
 - That a history number and an index identify an entry. `trust-disks` reuses indexes. One seed of 40 let the reader of the archive continue in the new log
   without an error. Ranges now have their first term, and a snapshot counts only if it began after its range did.
 - That the first segment of a snapshot can be read when its stream begins. The node may have captured it before.
+- That a hung node is no worse than a killed one. Under SIGSTOP, restore points stopped for 10 to 13 s: readers waited 8 s for the publisher of cuts, and each
+  survey 3 s for the node. With heartbeats and short first surveys, the age reached at most 3.0 s in 72 simulated hangs.
 - That SeaweedFS answers concurrent conditional writes at once. Eight writers of one name took over 20 s, because its lock polls.
 
 ## Figures

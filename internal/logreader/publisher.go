@@ -23,6 +23,11 @@ const (
 	minHoldTimeout, maxHoldTimeout = 50 * time.Millisecond, 500 * time.Millisecond
 	// An attempt, during which readers pause, may take this many hold timeouts.
 	attemptTimeoutFactor = 4
+	// A survey's timeout grows by surveyTimeoutStep with each failed attempt, so that a hung node delays the first ones little.
+	surveyTimeoutStep = 250 * time.Millisecond
+	// The first promptRetryCount attempts after a failure do not wait for cutInterval.
+	promptRetryCount  = 3
+	heartbeatInterval = 250 * time.Millisecond
 	// maxEventCount events wait for one subscriber, whose stream then ends.
 	maxEventCount = 64
 )
@@ -35,6 +40,8 @@ type CutPublisher struct {
 	dial         cluster.DialFunc
 	hasJoiners   chan struct{}
 	stopped      chan struct{}
+	// failureCount counts the attempts since the last success. It outlasts the subscribers, which may each wait for only one.
+	failureCount int
 
 	mutex       sync.Mutex
 	subscribers map[chan *nodev1.CutEvent]*subscriber
@@ -69,8 +76,14 @@ func (p *CutPublisher) WatchCuts(request *nodev1.WatchCutsRequest, stream nodev1
 		delete(p.subscribers, events)
 	}()
 	wakeup.Signal(p.hasJoiners)
+	heartbeats := time.NewTicker(heartbeatInterval)
+	defer heartbeats.Stop()
 	for {
 		select {
+		case <-heartbeats.C:
+			if err := stream.Send(&nodev1.CutEvent{IsHeartbeat: true}); err != nil {
+				return err
+			}
 		case event, isOpen := <-events:
 			if !isOpen {
 				return status.Errorf(codes.Unavailable, "the caller has not received %d events", maxEventCount)
@@ -124,7 +137,12 @@ func (p *CutPublisher) Run(ctx context.Context) {
 func (p *CutPublisher) publishCuts(ctx context.Context, topology *nodev1.Topology) {
 	client := cluster.NewClient(cluster.NewConnections(p.dial), topology)
 	defer client.Close()
-	survey := client.TakeSurvey(ctx)
+	takeSurvey := func() *cluster.Survey {
+		ctx, cancel := context.WithTimeout(ctx, time.Duration(max(p.failureCount, 1))*surveyTimeoutStep)
+		defer cancel()
+		return client.TakeSurvey(ctx)
+	}
+	survey := takeSurvey()
 	for holdTimeout := minHoldTimeout; ; {
 		hasSubscribers, needsWholeTransactions := p.publishEvent(&nodev1.CutEvent{IsStarting: true})
 		if !hasSubscribers {
@@ -141,14 +159,20 @@ func (p *CutPublisher) publishCuts(ctx context.Context, topology *nodev1.Topolog
 		if clock.Sleep(ctx, min(max(pauseFactor*time.Since(startTime), minCutPause), maxCutPause)) != nil {
 			return
 		}
+		nextTime := startTime.Add(cutInterval)
+		if p.failureCount++; event.Failure == "" {
+			p.failureCount = 0
+		} else if p.failureCount <= promptRetryCount {
+			nextTime = startTime
+		}
 		select {
-		case <-time.After(time.Until(startTime.Add(cutInterval))):
+		case <-time.After(time.Until(nextTime)):
 		case <-p.hasJoiners:
 		case <-ctx.Done():
 			return
 		}
 		if event.Failure != "" {
-			survey = client.TakeSurvey(ctx)
+			survey = takeSurvey()
 		}
 	}
 }

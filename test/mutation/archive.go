@@ -30,6 +30,11 @@ var archiveMutations = []mutation{
 		tests:        []testName{{"internal/testkit/sim", "TestFindPoint_ReportsAMissingSegmentAndOffersThePointBeforeIt"}},
 	},
 	{
+		name:         "archive_waits_for_hung_publisher",
+		replacements: []replacement{{"internal/logreader/cuts.go", "= 4 * heartbeatInterval,", "= 40 * heartbeatInterval,"}},
+		tests:        []testName{{"internal/testkit/sim", "TestArchive_HasARecentPointWhileAnyOneNodeHangs"}},
+	},
+	{
 		name:         "archive_times_decrease",
 		replacements: []replacement{{"internal/backup/archiver.go", "!segment.cutTime.Before(previousTime)", "!previousTime.IsZero()"}},
 		tests:        []testName{{"internal/testkit/sim", "TestArchive_SelectsPointsByTheirTimeAfterClusterTimeIsSetBack"}},

@@ -333,8 +333,10 @@ type CutEvent struct {
 	ClusterTimeMs          uint64 `protobuf:"varint,3,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
 	Failure                string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
 	HasPartialTransactions bool   `protobuf:"varint,5,opt,name=has_partial_transactions,json=hasPartialTransactions,proto3" json:"has_partial_transactions,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The event only shows that the publisher runs.
+	IsHeartbeat   bool `protobuf:"varint,6,opt,name=is_heartbeat,json=isHeartbeat,proto3" json:"is_heartbeat,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CutEvent) Reset() {
@@ -402,6 +404,13 @@ func (x *CutEvent) GetHasPartialTransactions() bool {
 	return false
 }
 
+func (x *CutEvent) GetIsHeartbeat() bool {
+	if x != nil {
+		return x.IsHeartbeat
+	}
+	return false
+}
+
 var File_onelog_node_v1_log_proto protoreflect.FileDescriptor
 
 const file_onelog_node_v1_log_proto_rawDesc = "" +
@@ -432,14 +441,15 @@ const file_onelog_node_v1_log_proto_rawDesc = "" +
 	"\x10WatchCutsRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x128\n" +
-	"\x18needs_whole_transactions\x18\x02 \x01(\bR\x16needsWholeTransactions\"\xe2\x01\n" +
+	"\x18needs_whole_transactions\x18\x02 \x01(\bR\x16needsWholeTransactions\"\x85\x02\n" +
 	"\bCutEvent\x12\x1f\n" +
 	"\vis_starting\x18\x01 \x01(\bR\n" +
 	"isStarting\x129\n" +
 	"\tpositions\x18\x02 \x03(\v2\x1b.onelog.node.v1.CutPositionR\tpositions\x12&\n" +
 	"\x0fcluster_time_ms\x18\x03 \x01(\x04R\rclusterTimeMs\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x128\n" +
-	"\x18has_partial_transactions\x18\x05 \x01(\bR\x16hasPartialTransactions2Q\n" +
+	"\x18has_partial_transactions\x18\x05 \x01(\bR\x16hasPartialTransactions\x12!\n" +
+	"\fis_heartbeat\x18\x06 \x01(\bR\visHeartbeat2Q\n" +
 	"\x03Log\x12J\n" +
 	"\aReadLog\x12\x1e.onelog.node.v1.ReadLogRequest\x1a\x1f.onelog.node.v1.ReadLogResponse2Q\n" +
 	"\x04Cuts\x12I\n" +

@@ -124,6 +124,7 @@ func (m *CutEvent) CloneVT() *CutEvent {
 	r.ClusterTimeMs = m.ClusterTimeMs
 	r.Failure = m.Failure
 	r.HasPartialTransactions = m.HasPartialTransactions
+	r.IsHeartbeat = m.IsHeartbeat
 	if rhs := m.Positions; rhs != nil {
 		tmpContainer := make([]*CutPosition, len(rhs))
 		for k, v := range rhs {
@@ -312,6 +313,9 @@ func (this *CutEvent) EqualVT(that *CutEvent) bool {
 		return false
 	}
 	if this.HasPartialTransactions != that.HasPartialTransactions {
+		return false
+	}
+	if this.IsHeartbeat != that.IsHeartbeat {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -592,6 +596,16 @@ func (m *CutEvent) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsHeartbeat {
+		i--
+		if m.IsHeartbeat {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.HasPartialTransactions {
 		i--
 		if m.HasPartialTransactions {
@@ -750,6 +764,9 @@ func (m *CutEvent) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.HasPartialTransactions {
+		n += 2
+	}
+	if m.IsHeartbeat {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1454,6 +1471,26 @@ func (m *CutEvent) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasPartialTransactions = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHeartbeat", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHeartbeat = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2178,6 +2215,26 @@ func (m *CutEvent) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasPartialTransactions = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsHeartbeat", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsHeartbeat = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
