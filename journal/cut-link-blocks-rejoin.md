@@ -1,11 +1,11 @@
 ---
 kind: bug
 area: consensus
-status: open
+status: current
 ---
 # A restarted voter does not rejoin while its link to the leader is cut
 
-This bug is open. An independent check by a model cut the link between a leader and one of four followers, and restarted that follower. It was not ready after 50 s, although it reached the three other nodes.
+[The leaders now move](quiet-leaders.md), which fixed this bug. An independent check by a model cut the link between a leader and one of four followers, and restarted that follower. It was not ready after 50 s, although it reached the three other nodes.
 The shard served with four voters, and `status` showed the node as catching up, without a cause. Format version 4 has the bug too.
 
 ## Cause
@@ -23,4 +23,4 @@ A lasting fix must tell each leader which voters the preferred one reaches, and 
 
 ## Test
 
-`TestStatus_NamesVotersWithoutContactToALeaderThatAMajorityFollows` checks that list. `test/repro/cut_link_blocks_rejoin.py` is an expected failure.
+`TestStatus_NamesVotersWithoutContactToALeaderThatAMajorityFollows` checks that list.
