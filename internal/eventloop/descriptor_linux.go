@@ -26,7 +26,9 @@ type descriptor struct {
 	unsentSize atomic.Int64
 
 	mutex sync.Mutex
-	// fd is -1 after closeDescriptor, which only follows the release of the socket.
+	// closeMutex lets hasUnreadInput use fd without waiting for a writer, which may have been preempted.
+	closeMutex sync.Mutex
+	// fd is -1 after closeDescriptor, which holds both mutexes, and only follows the release of the socket.
 	fd     int
 	output byteQueue
 }
@@ -94,6 +96,8 @@ func (d *descriptor) closeDescriptor() error {
 	_, _ = d.flushOutput()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	d.closeMutex.Lock()
+	defer d.closeMutex.Unlock()
 	fd := d.fd
 	d.fd, d.output = -1, byteQueue{}
 	return unix.Close(fd)
@@ -162,8 +166,8 @@ func (d *pollDriver) sendOutput() {
 func (d *pollDriver) getUnsentSize() int { return int(d.unsentSize.Load()) }
 
 func (d *pollDriver) hasUnreadInput() bool {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
+	d.closeMutex.Lock()
+	defer d.closeMutex.Unlock()
 	size, err := unix.IoctlGetInt(d.fd, unix.SIOCINQ)
 	return err == nil && size > 0
 }

@@ -104,3 +104,20 @@ func TestDo_TriesTheSuccessorOfASilentLeaderWithoutAProbe(t *testing.T) {
 		require.Equal(t, probeCount, f.client.GetStats().ProbeCount)
 	})
 }
+
+func TestSubmit_SearchesForOneShardOfAFailedLeaderWhileAPushIsExpected(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.ElectLeader(1)
+		requireAppliedBy(t, 1, f.sendWrite(1, time.Second))
+		time.Sleep(100 * time.Millisecond)
+		f.Nodes[1].Process.Kill()
+		f.SetHandler(servertest.NewLeaderHandler(0))
+		responses := f.submitWriteToEachShard(time.Second)
+		time.Sleep(400 * time.Millisecond)
+		require.LessOrEqual(t, f.client.GetStats().ProbeCount, uint64(servertest.ShardCount+6))
+		f.ElectLeader(3)
+		for _, response := range responses {
+			requireAppliedBy(t, 3, <-response)
+		}
+	})
+}

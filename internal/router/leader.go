@@ -34,8 +34,8 @@ const (
 //   - Calls are repeated together only at a node that another has named, or that has served a call. So a slow
 //     or saturated leader causes no further load beyond the attempts of the search.
 type route struct {
-	// leader is nil while unknown. relay is nil, or forwards to a leader that is unusable from here.
-	leader, relay *link
+	// leader is nil while unknown.
+	leader *link
 	// pushedTerm is the highest term that a node has pushed. standby is nil or the last choice of keepStandby.
 	pushedTerm uint64
 	standby    *link
@@ -153,6 +153,10 @@ func (s *shard) takeSearchTurn(c *call, now time.Duration) (target *link) {
 	if now < *searchAt || c.failureCount > 0 && c.deadline != 0 && c.deadline-now < minRetryDelay {
 		return nil
 	}
+	// A push will end the wait, unless only this client has lost the leader. One of the leader's shards finds that out for all.
+	if s.searchCount > 0 && s.leader != nil && s.pushedTerm != 0 && s.standby.isResponsive() && !s.leader.takeSharedSearchTurn(now) {
+		return nil
+	}
 	*searchAt = now + getBackoff(s.searchCount, min(max(maxRetryDelay, time.Duration(s.searchCount)*minRetryDelay), maxSearchDelay))
 	s.searchCount++
 	table := s.router.table.Load()
@@ -176,6 +180,19 @@ func (s *shard) takeSearchTurn(c *call, now time.Duration) (target *link) {
 	return target
 }
 
+func (l *link) takeSharedSearchTurn(now time.Duration) bool {
+	searchAt := l.searchAt.Load()
+	return now >= time.Duration(searchAt) && l.searchAt.CompareAndSwap(searchAt, int64(now+maxRetryDelay))
+}
+
+// getRelay returns nil, or the node that forwards to this one, which has long been unusable. It returns nil for a nil link.
+func (l *link) getRelay(now time.Duration) *link {
+	if l == nil || l.getDowntime(now) < relayDelay {
+		return nil
+	}
+	return l.relay.Load()
+}
+
 // confirmLeader follows a response to an attempt of the search.
 func (s *shard) confirmLeader(source *link, response *onelogv1.Response, now time.Duration) {
 	failure := response.GetError()
@@ -197,14 +214,15 @@ func (s *shard) handleRefusal(a attempt, source *link, hint uint32, now time.Dur
 		// A node that forwards every request stays the target, whichever node leads.
 		return nil
 	}
-	if s.relay == source && a.allowsForwarding {
-		s.relay = nil
+	if a.allowsForwarding && s.leader != nil {
+		s.leader.relay.CompareAndSwap(source, nil)
 	}
 	var hinted *link
 	if hint != 0 && hint != source.nodeID {
 		hinted = s.router.findLink(hint)
 	}
-	if s.leader == source {
+	// A leader whose link has failed stays until another is named, because its shards share their search.
+	if s.leader == source && (hinted != nil || source.isUsable()) {
 		if s.leader = nil; a.call.failureCount < immediateRetryCount {
 			s.leader = hinted
 		}
@@ -219,8 +237,9 @@ func (s *shard) handleRefusal(a attempt, source *link, hint uint32, now time.Dur
 		hinted.skipReconnectBackoff()
 		// A node's own replica may hear the leader although its router cannot reach it.
 		isLocal := source.address == s.router.config.Dialer.Caller.RegisteredAddress
-		if s.leader = cmp.Or(s.leader, hinted); !isLocal && s.relay == nil && hinted.getDowntime(now) >= relayDelay {
-			s.leader, s.relay = hinted, source
+		if s.leader = cmp.Or(s.leader, hinted); !isLocal && hinted.getDowntime(now) >= relayDelay && !s.leader.getRelay(now).isUsable() {
+			s.leader = hinted
+			hinted.relay.Store(source)
 			s.moveCalls(now, func(current *link) bool { return !current.isUsable() })
 		}
 	}

@@ -52,6 +52,9 @@ type link struct {
 	pingedAt atomic.Int64
 	// progressAt is when a part of an incomplete frame last arrived.
 	progressAt atomic.Int64
+	// relay and searchAt serve all shards that the node leads, while it is unusable: see route.
+	relay    atomic.Pointer[link]
+	searchAt atomic.Int64
 	// clockSteps counts the steps of clockStep in the times that batches carry.
 	clockSteps atomic.Uint64
 	// A reconnection waits for connectionRequest. backoffSkip ends the delay before it.

@@ -144,17 +144,18 @@ func (s *shard) startAttempt(c *call, now time.Duration) (*link, attempt) {
 		return nil, attempt{}
 	}
 	next := s.newAttempt(c)
-	hasRelay := s.relay.isUsable() && !c.refusesRelay
+	relay := s.leader.getRelay(now)
+	hasRelay := relay.isUsable() && !c.refusesRelay
 	if c.acceptsFollower {
 		c.link = s.selectReplica(c, hasRelay, now)
 	}
 	switch {
 	case c.link != nil:
 	case s.leader.isUsable():
-		c.link = s.leader
+		c.link, s.searchCount = s.leader, 0
 	case hasRelay:
 		s.leader.requestConnection()
-		c.link, next.allowsForwarding = s.relay, true
+		c.link, next.allowsForwarding = relay, true
 	default:
 		s.leader.requestConnection()
 		if c.link, next.isSearch = s.takeSearchTurn(c, now), true; c.link == nil {

@@ -14,9 +14,11 @@ import (
 
 // connection carries frames in both directions between two nodes.
 type connection struct {
-	peer   *Peer
-	socket *eventloop.Socket
-	remote hello
+	// writerCount counts the calls of sendFrame that are writing.
+	writerCount atomic.Int32
+	peer        *Peer
+	socket      *eventloop.Socket
+	remote      hello
 	// preferred is true if the node with the lower ID dialed. When both nodes
 	// dial at once, both keep that connection.
 	preferred bool
@@ -170,9 +172,16 @@ func (c *connection) sendFrame(frame []byte) {
 		flags |= flagRequired
 	}
 	sealFrame(frame, frameHeader{flags: flags, time: frameTime, logOffset: t.getAnnouncedOffset(frame[FrameHeaderSize:])})
+	c.writerCount.Add(1)
 	c.socket.Write(frame)
+	c.writerCount.Add(-1)
 	t.sentFrameCount.Add(1)
 	t.sentByteCount.Add(uint64(len(frame)))
 }
 
-func (c *connection) sendHeartbeat() { c.sendFrame(make([]byte, FrameHeaderSize)) }
+// sendHeartbeat does not wait behind the copy of a large frame, which would delay the heartbeats of other peers.
+func (c *connection) sendHeartbeat() {
+	if c.writerCount.Load() == 0 {
+		c.sendFrame(make([]byte, FrameHeaderSize))
+	}
+}

@@ -24,7 +24,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -85,7 +84,7 @@ func NewMonitor(config Config) *Monitor {
 func (m *Monitor) SetTransport(peers *transport.Transport) { m.store.transport = peers }
 
 // Run samples the load and the latencies until ctx ends.
-func (m *Monitor) Run(ctx context.Context, _ []*eventloop.Loop) { m.sampler.run(ctx) }
+func (m *Monitor) Run(ctx context.Context) { m.sampler.run(ctx) }
 
 // WatchClientAddress lets peers call the node's client address until ctx ends.
 func (m *Monitor) WatchClientAddress(ctx context.Context) { m.reachability.watchClientAddress(ctx) }
