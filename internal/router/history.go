@@ -27,3 +27,8 @@ type relayedKey struct{}
 func MarkRelayed(ctx context.Context) context.Context {
 	return context.WithValue(ctx, relayedKey{}, true)
 }
+
+type lightKey struct{}
+
+// MarkLight returns the context for a request that a forwarder must not shed, because other callers cause the load.
+func MarkLight(ctx context.Context) context.Context { return context.WithValue(ctx, lightKey{}, true) }

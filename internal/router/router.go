@@ -187,7 +187,7 @@ func (r *Router) startCall(ctx context.Context, message *onelogv1.Request, done 
 	slot, failure := request.ValidateContent(message)
 	if failure == nil {
 		s := r.getShard(keyspace.GetShard(slot, uint32(len(r.shards))))
-		if failure = s.admitCall(request.IsRead(message), slot); failure == nil {
+		if failure = s.admitCall(ctx, request.IsRead(message), slot); failure == nil {
 			now := r.getNow()
 			c := r.newCall(ctx, message, done, now)
 			c.slot = slot

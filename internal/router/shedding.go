@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -50,7 +51,7 @@ func (l *link) adoptShedding(batch *onelogv1.ResponseBatch) {
 }
 
 // shedCall reports whether a new call must be refused, and counts it. It is false for a nil link.
-func (l *link) shedCall(isRead bool, slot uint16) (isShed bool) {
+func (l *link) shedCall(ctx context.Context, isRead bool, slot uint16) (isShed bool) {
 	if l == nil {
 		return false
 	}
@@ -64,7 +65,7 @@ func (l *link) shedCall(isRead bool, slot uint16) (isShed bool) {
 		s.permille.CompareAndSwap(permille, 0)
 		return false
 	}
-	if rand.Uint32N(1000) >= permille {
+	if rand.Uint32N(1000) >= permille || l.router.config.IsForwarder && ctx.Value(lightKey{}) != nil {
 		return false
 	}
 	s.unreportedCount.Add(1)
@@ -97,11 +98,11 @@ func (s *shard) getLastLink(isRead bool) *atomic.Pointer[link] {
 }
 
 // admitCall returns the refusal of a new call, or nil. It takes no lock: a flood of refusals would keep responses from it.
-func (s *shard) admitCall(isRead bool, slot uint16) (failure *onelogv1.Error) {
+func (s *shard) admitCall(ctx context.Context, isRead bool, slot uint16) (failure *onelogv1.Error) {
 	switch {
 	case s.isFull():
 		failure = request.NewRefusalError(request.ReasonClientMemory, s.router.fullMessage)
-	case s.getLastLink(isRead).Load().shedCall(isRead, slot):
+	case s.getLastLink(isRead).Load().shedCall(ctx, isRead, slot):
 		failure = newShedError()
 	default:
 		return nil

@@ -196,6 +196,9 @@ func (e *exchange) forwardRequest(now time.Duration) {
 	if e.batch.connection.isFromNode {
 		ctx = router.MarkRelayed(ctx)
 	}
+	if e.batch.server.controllers.recordForwarding(e.batch.clientLoad) {
+		ctx = router.MarkLight(ctx)
+	}
 	ctx = e.addHistory(ctx, e.message, e.batch.server, e.isUnknown)
 	done := func(forwarded *onelogv1.Response) {
 		cancel()

@@ -51,6 +51,8 @@ type clientSocket struct {
 	// idleSince is the server's uptime at the end of the last request.
 	idleSince atomic.Int64
 	closeOnce sync.Once
+	// unaryClient is nil until the first unary or HTTP request.
+	unaryClient atomic.Pointer[unaryClient]
 }
 
 // connectionAddress carries a connection through TLS, gRPC and net/http, which

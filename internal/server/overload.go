@@ -1,11 +1,16 @@
 package server
 
 import (
+	"net"
+	"sync/atomic"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/dorellpay/onelog/internal/admission"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/server/security"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -15,6 +20,40 @@ type controllers struct {
 	reads, writes admission.Controller
 	hot           admission.HotSlot
 	bulk          bulkGate
+	// Unary and HTTP callers can open any number of connections, so all of one host and certificate name are one client.
+	unaryClients [unaryClientCount]unaryClient
+	// meanForwardedLoad is a moving average over forwarded requests, times loadSampleCount. Concurrent samples may be lost.
+	meanForwardedLoad atomic.Int64
+}
+
+const (
+	// Clients beyond unaryClientCount share their state with others.
+	unaryClientCount = 256
+	loadSampleCount  = 256
+	// A caller is light with at most 1/lightLoadDivisor of the requests in progress that the callers of other forwarded requests have.
+	lightLoadDivisor = 4
+)
+
+type unaryClient struct {
+	requestCount atomic.Int32
+	flows        clientFlows
+}
+
+func (c *controllers) getUnaryClient(socket *clientSocket, principal *security.Principal) *unaryClient {
+	if client := socket.unaryClient.Load(); client != nil {
+		return client
+	}
+	host, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
+	client := &c.unaryClients[xxhash.Sum64String(host+" "+principal.Name)%unaryClientCount]
+	socket.unaryClient.Store(client)
+	return client
+}
+
+// recordForwarding reports whether the caller is light. This node is one client of the leader's node, and sheds only the other callers.
+func (c *controllers) recordForwarding(clientLoad uint32) (isLight bool) {
+	sum := c.meanForwardedLoad.Load()
+	c.meanForwardedLoad.Store(sum + int64(clientLoad) - sum/loadSampleCount)
+	return lightLoadDivisor*int64(clientLoad) <= sum/loadSampleCount
 }
 
 // clientFlows has one client's state in each of the controllers.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/network"
 	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/testkit/servertest"
@@ -76,12 +78,18 @@ func newClientSender(c *servertest.Cluster, clientCount int) sendFunc {
 }
 
 func newHTTPSender(t *testing.T, c *servertest.Cluster) sendFunc {
+	return newHostSender(t, c, c.Network, "node1")
+}
+
+// newHostSender sends HTTP requests from source to the node on targetHost.
+func newHostSender(t *testing.T, c *servertest.Cluster, source network.Network, targetHost string) sendFunc {
 	httpClient := c.NewHTTPClient()
 	transport := httpClient.Transport.(*http.Transport)
 	transport.DisableKeepAlives, transport.MaxIdleConnsPerHost = false, 10_000
+	transport.DialContext = func(ctx context.Context, _, address string) (net.Conn, error) { return source.Dial(ctx, address) }
 	t.Cleanup(httpClient.CloseIdleConnections)
 	return func(ctx context.Context, key string, done func(onelogv1.Outcome)) {
-		message, err := http.NewRequestWithContext(ctx, http.MethodPut, "http://node1/v1/kv/"+key, strings.NewReader("value"))
+		message, err := http.NewRequestWithContext(ctx, http.MethodPut, "http://"+targetHost+"/v1/kv/"+key, strings.NewReader("value"))
 		require.NoError(t, err)
 		go func() { done(fetchOutcome(httpClient, message)) }()
 	}
@@ -294,4 +302,27 @@ func TestOverload_IsNotInferredFromTransactionsThatWaitForAFailedShard(t *testin
 		offerLoad(t, send, 1, 8*time.Second).pending.Wait()
 		require.Zero(t, store.GetStats().OverloadCount)
 	})
+}
+
+func TestOverload_SparesALightHTTPCallerBesideAFlood(t *testing.T) {
+	for _, targetHost := range []string{"node1", "node2"} {
+		runOverloadTest(t, func(t *testing.T, c *servertest.Cluster) {
+			sendLight := newHostSender(t, c, c.Fabric.Start("light"), targetHost)
+			var group sync.WaitGroup
+			group.Go(func() {
+				offerLoad(t, newHostSender(t, c, c.Network, targetHost), 3*capacityPerMs, 4*time.Second).pending.Wait()
+			})
+			time.Sleep(2500 * time.Millisecond)
+			light := new(loadResult)
+			for index := range 100 {
+				light.pending.Add(1)
+				sendLight(t.Context(), fmt.Sprint(index), func(outcome onelogv1.Outcome) { light.addOutcome(outcome, 0) })
+				time.Sleep(10 * time.Millisecond)
+			}
+			group.Wait()
+			light.pending.Wait()
+			// Two thirds of the flood are refused. The leader's node can refuse a forwarder a few requests.
+			require.Greater(t, len(light.latencies), 90, "through %s", targetHost)
+		})
+	}
 }

@@ -93,12 +93,8 @@ type Server struct {
 	pools     budget.Pools
 	nodePools [request.ClassCount]budget.Pools
 	// callBytes bounds the goroutines and receive windows of gRPC calls.
-	callBytes *semaphore.Weighted
-	feedCount atomic.Int64
-	// unaryCount counts the unary and HTTP requests in progress. Their callers can open any number
-	// of connections, so admission control takes them all for one client.
-	unaryCount  atomic.Int32
-	unaryFlows  clientFlows
+	callBytes   *semaphore.Weighted
+	feedCount   atomic.Int64
 	controllers controllers
 
 	connectionMutex  sync.Mutex

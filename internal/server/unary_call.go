@@ -36,7 +36,7 @@ type unaryCall struct {
 func (s *Server) startUnaryCall(c *connection, principal *security.Principal, metrics *protocolMetrics) *unaryCall {
 	c.beginRequest()
 	u := &unaryCall{replies: make(chan *onelogv1.Response, 1)}
-	u.caller = caller{server: s, connection: c, principal: principal, metrics: metrics, unary: u, flows: &s.unaryFlows}
+	u.caller = caller{server: s, connection: c, principal: principal, metrics: metrics, unary: u}
 	u.batch = requestBatch{caller: &u.caller, allowsForwarding: true}
 	u.exchanges[0] = exchange{batch: &u.batch, startTime: s.getUptime(), retryDeadline: retryDeadline{arrival: s.pauses.getArrival()}}
 	return u
@@ -57,8 +57,9 @@ func (u *unaryCall) executeRequest(ctx context.Context, message *onelogv1.Reques
 	}
 	u.ctx, e.message = ctx, message
 	batch.view, batch.sentAt, batch.deadline, batch.hasDefaultDeadline = s.loadView(), now, now+timeout, !hasDeadline
-	batch.clientLoad = uint32(s.unaryCount.Add(1))
-	defer s.unaryCount.Add(-1)
+	client := s.controllers.getUnaryClient(u.connection.clientSocket, u.principal)
+	u.flows, batch.clientLoad = &client.flows, uint32(client.requestCount.Add(1))
+	defer client.requestCount.Add(-1)
 	batch.startExchanges(u.exchanges[:], u.calls[:0], now)
 	for u.response == nil {
 		reply, err := u.awaitReply(e)
