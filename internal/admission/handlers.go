@@ -14,8 +14,8 @@ const (
 	// A wait counts only if minHandlerQueueLength requests have started meanwhile, so that a starved process
 	// is no overload. It must recur in lastingProbeCount probes in a row, so that a burst is none.
 	minHandlerQueueLength, lastingProbeCount = 64, 4
-	// Refusals continue without that delay for MaxHoldTime, after which the held callers return.
-	MaxHoldTime = 900 * time.Millisecond
+	// maxHoldTime bounds the hold. For that long after a refusal, one late probe suffices, because the held callers return.
+	maxHoldTime = 900 * time.Millisecond
 	// probeInterval separates the end of a probe from the next.
 	probeInterval = 5 * time.Millisecond
 )
@@ -80,7 +80,7 @@ func (q *HandlerQueue) AdmitRequest() (holdTime time.Duration) {
 		return 0
 	}
 	// The jitter keeps the callers from returning together.
-	return MaxHoldTime - rand.N(MaxHoldTime/3)
+	return maxHoldTime - rand.N(maxHoldTime/3)
 }
 
 func (q *HandlerQueue) readProbes() {
@@ -101,7 +101,7 @@ func (q *HandlerQueue) recordProbe(delay time.Duration, queueLength int64, now t
 		q.excessCount.Store(0)
 		return
 	}
-	if q.lateProbeCount++; q.lateProbeCount >= lastingProbeCount || q.refusedAt != 0 && now-q.refusedAt < MaxHoldTime {
+	if q.lateProbeCount++; q.lateProbeCount >= lastingProbeCount || q.refusedAt != 0 && now-q.refusedAt < maxHoldTime {
 		q.refusedAt = now
 		q.excessCount.Store(queueLength * int64(delay-handlerQueueDelay) / int64(2*delay))
 	}
