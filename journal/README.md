@@ -38,6 +38,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | fleet | [Leader placement](leader-placement.md) | current |
 | fleet | [Moves that raise the quorum, depend on one zone, or never end](moves.md) | current |
 | fleet | [Placement: copysets by wrap-around, rebalancing by affinity](placement.md) | current |
+| fleet | [Leaders move in small steps, to nodes that can take them](quiet-leaders.md) | current |
 | fleet | [Snapshots: catching up under load, and the rebuild rate](rebuild.md) | current |
 | fleet | [The quorum during a repair](repair-quorum.md) | current |
 | fleet | [Repair, moves and recovery](repair.md) | current |
@@ -159,7 +160,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | commands | [A URL was taken for a local path](paths-are-local.md) | current |
 | commands | [A repeated flag replaced the first](repeated-flags.md) | current |
 | consensus | [A comparison left a live majority without a leader](comparison-waits.md) | current |
-| consensus | [A restarted voter does not rejoin while its link to the leader is cut](cut-link-blocks-rejoin.md) | open |
+| consensus | [A restarted voter does not rejoin while its link to the leader is cut](cut-link-blocks-rejoin.md) | superseded by [quiet-leaders](quiet-leaders.md) |
 | consensus | [A crash during a start discarded the marker](interrupted-start-marker.md) | current |
 | consensus | [A marker after membership changes that its replica has missed](missed-removal.md) | current |
 | consensus | [A cluster of one node waits for a node that has never voted](only-voter-waits-for-added-node.md) | superseded by [at-least-three-replicas](at-least-three-replicas.md) |
