@@ -12,7 +12,7 @@ source=$output/clients/$language
 mkdir -p "$source" "$output/proto/onelog" "$output/programs"
 cp -r "$repository/proto/onelog/v1" "$output/proto/onelog"
 cd "$repository/clients/$language"
-git ls-files -z --cached --others --exclude-standard | xargs -0 cp -L --recursive --parents --target-directory="$source"
+tar --create --dereference --exclude-from=../.gitignore . | tar --extract --directory="$source"
 cd "$source"
 
 write_script() {

@@ -33,6 +33,12 @@ class ClientTest(unittest.TestCase):
         self.assertEqual(pickle.loads(pickle.dumps(caught.exception)).reason, "client_closed")
         self.assertRaises(onelog.NotAppliedError, next, self.client.read_changes())
 
+    def test_submitted_calls_have_their_own_outcomes(self) -> None:
+        futures = [self.client.submit([onelog.Increment(self.id(), 1, max=60)]) for _ in range(100)]
+        counters = [future.result()[0].counter for future in futures if not future.exception()]
+        self.assertEqual(sorted(counters), list(range(1, 61)))
+        self.assertEqual(sum(isinstance(future.exception(), onelog.ConditionFailedError) for future in futures), 40)
+
     def test_invalid_arguments_are_refused(self) -> None:
         self.assertRaises(ValueError, self.client.increment, "a", 2**63)
         self.assertRaises(TypeError, self.client.increment, "a", 1.5)

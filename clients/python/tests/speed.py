@@ -7,28 +7,50 @@ import random
 import statistics
 import sys
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 
 import onelog
 
 VARIANT, PREFIX, CONCURRENCY, HTTP_ADDRESS = sys.argv[1], sys.argv[2], int(sys.argv[3]), "".join(sys.argv[4:])
 START_TIME, SECONDS, BODY = time.monotonic() + 2, 3, b'{"delta": 1}'
+END_TIME = START_TIME + SECONDS
+# Beyond this concurrency, one thread calls Client.submit.
+MAX_THREAD_COUNT = 256
 warmup_latencies: list[float] = []
 latencies: list[float] = []
 
 
+def choose_keys() -> tuple[str, str]:
+    return f"{PREFIX}{int(random.random() * 1000)}", f"{random.getrandbits(128):x}"
+
+
 def generate_calls() -> Iterator[tuple[str, str]]:
     """Yields a key and an idempotency key, and measures the time until the next iteration."""
-    while (call_time := time.monotonic()) < START_TIME + SECONDS:
-        yield f"{PREFIX}{int(random.random() * 1000)}", f"{random.getrandbits(128):x}"
-        (latencies if call_time >= START_TIME else warmup_latencies).append(time.monotonic() - call_time)
+    while (call_time := time.monotonic()) < END_TIME:
+        yield choose_keys()
+        record_latency(call_time)
+
+
+def record_latency(call_time: float) -> None:
+    (latencies if call_time >= START_TIME else warmup_latencies).append(time.monotonic() - call_time)
 
 
 def run_threads() -> None:
     def call_library(_: int) -> None:
         for key, identity in generate_calls():
             client.increment(key, 1, idempotency_key=identity)
+
+    def submit_calls() -> None:
+        pending: deque[tuple[float, Future[list[onelog.Record]]]] = deque()
+        while (call_time := time.monotonic()) < END_TIME or pending:
+            if call_time < END_TIME and len(pending) < CONCURRENCY:
+                key, identity = choose_keys()
+                pending.append((call_time, client.submit([onelog.Increment(key, 1)], idempotency_key=identity)))
+            else:
+                pending[0][1].result()
+                record_latency(pending.popleft()[0])
 
     def call_http(_: int) -> None:
         connection = http.client.HTTPConnection(HTTP_ADDRESS)
@@ -38,7 +60,10 @@ def run_threads() -> None:
         connection.close()
 
     with onelog.Client.connect(os.environ["ONELOG_ENDPOINTS"]) as client, ThreadPoolExecutor(CONCURRENCY) as pool:
-        list(pool.map(call_http if HTTP_ADDRESS else call_library, range(CONCURRENCY)))
+        if CONCURRENCY > MAX_THREAD_COUNT:
+            submit_calls()
+        else:
+            list(pool.map(call_http if HTTP_ADDRESS else call_library, range(CONCURRENCY)))
 
 
 async def run_tasks() -> None:

@@ -1,23 +1,24 @@
 """The asyncio client, and the synchronous client that runs the same router in a thread."""
 
 import asyncio
-import concurrent.futures
 import contextlib
 import functools
 import os
 import ssl
 import threading
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Coroutine, Generator, Iterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Coroutine, Generator, Iterator, Sequence
+from concurrent.futures import Future
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from . import _feed, _requests
 from ._call import Call
 from ._discovery import wait_for_routing
-from ._errors import NotAppliedError
+from ._errors import NotAppliedError, OneLogError
 from ._feed import ChangeBatch
 from ._framing import get_dial_arguments
 from ._requests import Plan
-from ._router import CLOSED_ERROR, Router
+from ._router import Router
+from ._thread import RouterThread
 from .v1 import feed_pb2 as feed, kv_pb2 as kv
 
 P = ParamSpec("P")
@@ -61,6 +62,14 @@ def _bind(plan: Callable[P, Plan[T]]) -> Callable[Concatenate["Client", P], T]:
     def method(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
         return client._execute_plan(plan(*args, **kwargs))
     return method
+
+
+def _bind_future(plan: Callable[P, Plan[T]]) -> Callable[Concatenate["Client", P], Future[T]]:
+    @functools.wraps(plan, assigned=())
+    def submit(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> Future[T]:
+        """Starts a transaction without waiting for it. The future's callbacks must not block."""
+        return client._submit_plan(plan(*args, **kwargs))
+    return submit
 
 
 def _bind_pages(plan_pages: Callable[P, Iterator[Plan[list[T]]]]) -> Callable[Concatenate["Client", P], Iterator[T]]:
@@ -153,71 +162,10 @@ class AsyncClient:
     read_changes = _bind_async_feed(_feed.create_request)
 
 
-class _RouterThread:
-    """Runs a router on an event loop of its own."""
-
-    def __init__(self, connect_router: Coroutine[Any, Any, Router]) -> None:
-        self._loop, self._lock = asyncio.new_event_loop(), threading.Lock()
-        self._submitted: list[Call] = []
-        self._is_closed = False
-        self._thread = threading.Thread(target=self._run_loop, name="onelog", daemon=True)
-        self._thread.start()
-        try:
-            self.router = asyncio.run_coroutine_threadsafe(connect_router, self._loop).result()
-        except BaseException:
-            self._loop.call_soon_threadsafe(self._loop.stop)
-            raise
-
-    def _run_loop(self) -> None:
-        self._loop.run_forever()
-        tasks = asyncio.all_tasks(self._loop)
-        for task in tasks:
-            task.cancel()
-        self._loop.run_until_complete(asyncio.wait(tasks) if tasks else asyncio.sleep(0))
-        self._loop.run_until_complete(self._loop.shutdown_asyncgens())
-        self._loop.close()
-
-    def submit_call(self, call: Call) -> None:
-        with self._lock:
-            if self._is_closed:
-                return call.on_done(kv.Response(outcome=kv.OUTCOME_NOT_APPLIED, error=CLOSED_ERROR))
-            self._submitted.append(call)
-            if len(self._submitted) == 1:
-                self._loop.call_soon_threadsafe(self._start_calls)
-
-    def run_awaitable(self, create_awaitable: Callable[[], Awaitable[T]]) -> T:
-        async def get_result() -> T:
-            return await create_awaitable()
-
-        with self._lock:
-            future = None if self._is_closed else asyncio.run_coroutine_threadsafe(get_result(), self._loop)
-        if future:
-            try:
-                with contextlib.suppress(concurrent.futures.CancelledError):
-                    return future.result()
-            finally:
-                future.cancel()
-        raise NotAppliedError("unavailable", "client_closed", CLOSED_ERROR.message)
-
-    def _start_calls(self) -> None:
-        with self._lock:
-            calls, self._submitted = self._submitted, []
-        for call in calls:
-            self.router.start_call(call)
-
-    def close(self) -> None:
-        with self._lock:
-            if not self._is_closed:
-                self._is_closed = True
-                self._loop.call_soon_threadsafe(self.router.close)
-                self._loop.call_soon_threadsafe(self._loop.stop)
-        self._thread.join()
-
-
 class Client:
     """A connection to one cluster. Share one among all threads. After a fork, it connects again."""
 
-    def __init__(self, start_thread: Callable[[int | None], _RouterThread], timeout: float) -> None:
+    def __init__(self, start_thread: Callable[[int | None], RouterThread], timeout: float) -> None:
         """Use connect."""
         self._start_thread, self._timeout = start_thread, timeout
         thread = start_thread(None)
@@ -237,7 +185,7 @@ class Client:
         cluster_id, which defaults to the environment variable ONELOG_CLUSTER_ID. tls has the cluster's CA and the
         client's certificate. timeout, in seconds, bounds this call, and is the default for all others.
         """
-        return cls(lambda known_id: _RouterThread(_connect_router(endpoints, known_id or cluster_id, tls, timeout)),
+        return cls(lambda known_id: RouterThread(_connect_router(endpoints, known_id or cluster_id, tls, timeout)),
                    timeout)
 
     def close(self) -> None:
@@ -251,7 +199,7 @@ class Client:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _get_thread(self) -> _RouterThread:
+    def _get_thread(self) -> RouterThread:
         process_id = os.getpid()
         if process_id not in self._threads:
             with self._start_locks.setdefault(process_id, threading.Lock()):
@@ -268,9 +216,25 @@ class Client:
             responses.append(response)
             is_done.release()
 
-        self._get_thread().submit_call(Call(request, self._timeout if timeout is None else timeout, set_response))
+        thread = self._get_thread()
+        thread.check_may_block()
+        thread.submit_call(Call(request, self._timeout if timeout is None else timeout, set_response))
         is_done.acquire()
         return decode(responses[0])
+
+    def _submit_plan(self, plan: Plan[T]) -> Future[T]:
+        request, timeout, decode = plan
+        future: Future[T] = Future()
+        future.set_running_or_notify_cancel()
+
+        def set_response(response: kv.Response) -> None:
+            try:
+                future.set_result(decode(response))
+            except OneLogError as error:
+                future.set_exception(error)
+
+        self._get_thread().submit_call(Call(request, self._timeout if timeout is None else timeout, set_response))
+        return future
 
     get = _bind(_requests.get)
     put = _bind(_requests.put)
@@ -279,6 +243,7 @@ class Client:
     append = _bind(_requests.append)
     erase = _bind(_requests.erase)
     transact = _bind(_requests.transact)
+    submit = _bind_future(_requests.transact)
     resolve = _bind(_requests.resolve)
     scan = _bind_pages(_requests.scan)
     read_changes = _bind_feed(_feed.create_request)

@@ -12,7 +12,7 @@ final class Call {
   static final int READ = 1;
   private static final long DEFAULT_RETENTION_MS = 24 * 3600_000;
 
-  /** It completes under the router's lock, so no code of the user may depend on it directly. */
+  /** It completes on a thread of the router, so no code of the user may depend on it directly. */
   final CompletableFuture<Kv.Response> response = new CompletableFuture<>();
   final Kv.Request.Builder request;
   final Shard shard;

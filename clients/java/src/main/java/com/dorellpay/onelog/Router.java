@@ -65,6 +65,7 @@ final class Router {
   private final Set<Connection> connections = new HashSet<>();
   private final Set<Call> calls = new LinkedHashSet<>();
   private final Map<Call, Long> delayed = new LinkedHashMap<>();
+  private List<Runnable> completions = new ArrayList<>();
   private long lastRequestId;
   private long outstandingSize;
   private int retryCredit = 20 * RETRY_COST;
@@ -83,12 +84,19 @@ final class Router {
     Timing.startThread("timer", this::runTicks);
   }
 
+  /** Wakes the callers whose calls action has finished only after the unlock, because their next calls need the lock. */
   void runLocked(Runnable action) {
+    List<Runnable> pendingCompletions = List.of();
     lock.lock();
     try {
       action.run();
     } finally {
+      if (!completions.isEmpty()) {
+        pendingCompletions = completions;
+        completions = new ArrayList<>();
+      }
       lock.unlock();
+      pendingCompletions.forEach(Runnable::run);
     }
   }
 
@@ -355,14 +363,14 @@ final class Router {
     if (call.request.hasSession()) {
       call.shard.releaseSequence(call.request.getSessionOrBuilder().getSequence());
     }
-    call.response.complete(response);
+    completions.add(() -> call.response.complete(response));
   }
 
   private void runTicks() {
     while (!isClosed) {
       LockSupport.parkNanos(Connection.TICK_INTERVAL_MS * 1_000_000L);
+      runLocked(() -> runTick(Timing.getNow()));
       runLocked(() -> {
-        runTick(Timing.getNow());
         if (!isClosed && calls.isEmpty() && connections.stream().noneMatch(connection -> connection.isAwaiting)) {
           hasWork.awaitUninterruptibly();
         }
