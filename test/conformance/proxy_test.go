@@ -34,9 +34,10 @@ type action struct {
 type proxyGroup struct {
 	addresses map[string]string
 	// connectionCount counts the connections that have a cluster ID, and lossCount those that an action has ended.
-	connectionCount, lossCount atomic.Int64
-	maxBatchSize, shedCount    atomic.Int64
-	shedPermille               atomic.Uint32
+	connectionCount, lossCount            atomic.Int64
+	maxBatchSize, shedCount, shedHotCount atomic.Int64
+	// editBatch, if set, changes each batch for the client.
+	editBatch atomic.Pointer[func(*onelogv1.ResponseBatch)]
 
 	mutex        sync.Mutex
 	chooseAction func(*onelogv1.Request) action
@@ -78,6 +79,8 @@ func (g *proxyGroup) setActions(chooseAction func(*onelogv1.Request) action) {
 	defer g.mutex.Unlock()
 	g.chooseAction = chooseAction
 }
+
+func (g *proxyGroup) setBatchEditor(edit func(*onelogv1.ResponseBatch)) { g.editBatch.Store(&edit) }
 
 func (g *proxyGroup) clearActions() { g.setActions(func(*onelogv1.Request) action { return action{} }) }
 
@@ -168,7 +171,8 @@ func (c *proxiedConnection) editRequests(batch *onelogv1.RequestBatch) (continue
 	}
 	c.mutex.Unlock()
 	c.shedCount.Add(int64(batch.ShedWriteCount))
-	batch.Requests, answers.ShedWritePermille = forwarded, c.shedPermille.Load()
+	c.shedHotCount.Add(int64(batch.ShedHotCount))
+	batch.Requests = forwarded
 	return len(answers.Responses) == 0 || writeBatch(c.client, &answers) == nil
 }
 
@@ -197,6 +201,8 @@ func (c *proxiedConnection) editResponses(batch *onelogv1.ResponseBatch) (contin
 			node.ClientAddress = c.getAddress(node.ClientAddress)
 		}
 	}
-	batch.ShedWritePermille = max(batch.ShedWritePermille, c.shedPermille.Load())
+	if edit := c.editBatch.Load(); edit != nil {
+		(*edit)(batch)
+	}
 	return true
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -189,10 +190,13 @@ func TestConcurrentCalls_AreBatchedAndShedOnRequest(t *testing.T) {
 			group.Wait()
 		}
 		devtest.WaitUntil(t, "calls share a batch", func() bool { sendBurst(); return to.proxies.maxBatchSize.Load() > 1 })
-		to.proxies.shedPermille.Store(700)
+		to.proxies.setBatchEditor(func(batch *onelogv1.ResponseBatch) { batch.ShedWritePermille = 700 })
 		devtest.WaitUntil(t, "shed calls are reported", func() bool { sendBurst(); return to.proxies.shedCount.Load() > 0 })
-		require.LessOrEqual(t, to.proxies.shedCount.Load(), shedCount.Load())
-		to.proxies.shedPermille.Store(0)
+		hotSlot := uint32(keyspace.GetSlot([]byte(current.name)))
+		to.proxies.setBatchEditor(func(batch *onelogv1.ResponseBatch) { batch.HotSlot, batch.ShedHotPermille = hotSlot, 700 })
+		devtest.WaitUntil(t, "shed calls of the hot slot are reported", func() bool { sendBurst(); return to.proxies.shedHotCount.Load() > 0 })
+		require.LessOrEqual(t, to.proxies.shedCount.Load()+to.proxies.shedHotCount.Load(), shedCount.Load())
+		to.proxies.setBatchEditor(func(batch *onelogv1.ResponseBatch) { batch.HotSlot, batch.ShedHotPermille = hotSlot+1, 700 })
 		devtest.WaitUntil(t, "no call is shed", func() bool { before := shedCount.Load(); sendBurst(); return shedCount.Load() == before })
 		d.requireValue(fmt.Sprint(appliedCount.Load()), current.name)
 	})

@@ -5,17 +5,16 @@ import * as kv from "./generated/onelog/v1/kv.js";
 
 const MAX_TIMEOUT_MS = 55 * 60_000;
 const DEFAULT_RETENTION_MS = 24 * 3600_000;
-const SLOT_COUNT = 65535;
+export const SLOT_COUNT = 65535;
 const [OPENING_BRACE, CLOSING_BRACE] = Buffer.from("{}");
 
 export const REQUEST_DEFAULTS = kv.Request.create();
 const SESSION_DEFAULTS = kv.Session.create();
 
-export function getShardIndex(key: Uint8Array, shardCount: number, hashBytes: (bytes: Uint8Array) => bigint): number {
+export function getSlot(key: Uint8Array, hashBytes: (bytes: Uint8Array) => bigint): number {
   const start = key.indexOf(OPENING_BRACE) + 1;
   const end = start > 0 ? key.indexOf(CLOSING_BRACE, start) : 0;
-  const slot = Number(hashBytes(end > start ? key.subarray(start, end) : key) % BigInt(SLOT_COUNT));
-  return Math.floor((slot * shardCount) / SLOT_COUNT);
+  return Number(hashBytes(end > start ? key.subarray(start, end) : key) % BigInt(SLOT_COUNT));
 }
 
 export function checkTimeout(timeoutMs: number): number {
@@ -77,7 +76,10 @@ export class Call {
   overloadCount = 0;
   renewalCount = 0;
 
-  constructor(readonly request: kv.Request, readonly shard: Shard, timeoutMs: number, readonly onDone: (response: kv.Response) => void) {
+  constructor(
+    readonly request: kv.Request, readonly slot: number, readonly shard: Shard, timeoutMs: number,
+    readonly onDone: (response: kv.Response) => void,
+  ) {
     const isRead = request.operations.every(({ type }) => type === kv.OperationType.GET || type === kv.OperationType.CHECK);
     this.encoded = kv.Request.encode(request).finish();
     this.kind = isRead ? "read" : "write";

@@ -56,8 +56,9 @@ export class Connection {
   readonly #splitter = new FrameSplitter();
   #isConnected = false;
   #isFlushScheduled = false;
-  #shedPermilles = { read: 0, write: 0 };
-  #shedCounts = { read: 0, write: 0 };
+  #shedPermilles = { read: 0, write: 0, hot: 0 };
+  #shedCounts = { read: 0, write: 0, hot: 0 };
+  #hotSlot = 0;
   #receiveTime = 0;
   #nextFlushTime = 0;
 
@@ -73,12 +74,13 @@ export class Connection {
 
   /** Reports whether a new call is among those that the node has asked not to get, and counts it. */
   shedCall(call: Call): boolean {
-    const permille = this.#shedPermilles[call.kind];
+    const kind = call.kind === "write" && this.#shedPermilles.hot > 0 && call.slot === this.#hotSlot ? "hot" : call.kind;
+    const permille = this.#shedPermilles[kind];
     if (permille === 0 || (this.sent.size === 0 && call.startTime - this.#receiveTime > SHED_LIFETIME_MS)) {
       return false;
     }
     const isShed = Math.random() * 1000 < permille;
-    this.#shedCounts[call.kind] += Number(isShed);
+    this.#shedCounts[kind] += Number(isShed);
     return isShed;
   }
 
@@ -144,8 +146,8 @@ export class Connection {
   sendBatch(fields: Partial<kv.RequestBatch>, requests = new BinaryWriter(), now = performance.now()): void {
     const batch = kv.RequestBatch.create(fields);
     batch.sentAtMs = BigInt(Math.floor(now) + 1);
-    [batch.shedReadCount, batch.shedWriteCount] = [this.#shedCounts.read, this.#shedCounts.write];
-    [this.#shedCounts, this.isAwaiting] = [{ read: 0, write: 0 }, true];
+    ({ read: batch.shedReadCount, write: batch.shedWriteCount, hot: batch.shedHotCount } = this.#shedCounts);
+    [this.#shedCounts, this.isAwaiting] = [{ read: 0, write: 0, hot: 0 }, true];
     this.#socket.write(encodeFrame(kv.RequestBatch.encode(batch, requests).finish()));
   }
 
@@ -178,7 +180,8 @@ export class Connection {
       throw new Error(`it belongs to node ${batch.nodeId}, expected node ${this.node.id}`);
     }
     this.#receiveTime = performance.now();
-    this.#shedPermilles = { read: batch.shedReadPermille, write: batch.shedWritePermille };
+    this.#shedPermilles = { read: batch.shedReadPermille, write: batch.shedWritePermille, hot: batch.shedHotPermille };
+    this.#hotSlot = batch.hotSlot;
     if (this.node.connection === this && batch.draining) {
       this.#socket.write(encodeFrame(new Uint8Array(), FINAL_FLAG));
       this.#detach([...this.queued.values()], "the node is stopping");

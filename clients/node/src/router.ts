@@ -3,7 +3,7 @@
 import { randomBytes } from "node:crypto";
 import { setMaxListeners } from "node:events";
 
-import { Call, getShardIndex, Shard } from "./call.js";
+import { Call, getSlot, Shard, SLOT_COUNT } from "./call.js";
 import { Connection, getBackoff, type Listener, Node, TICK_INTERVAL_MS } from "./connection.js";
 import { findRouting, shuffleItems, type Target } from "./discovery.js";
 import * as kv from "./generated/onelog/v1/kv.js";
@@ -71,9 +71,10 @@ export class Router implements Listener {
   executeRequest(request: kv.Request, timeoutMs: number, signal: AbortSignal | undefined): Promise<kv.Response> {
     return new Promise((resolve) => {
       const key = request.operations[0]?.key ?? request.scan?.prefix ?? new Uint8Array();
-      const shard = this.#shards[getShardIndex(key, this.#shards.length, this.#hashBytes)];
+      const slot = getSlot(key, this.#hashBytes);
+      const shard = this.#shards[Math.floor((slot * this.#shards.length) / SLOT_COUNT)];
       const abort = () => this.#failCall(call, ABORTED_FAILURE);
-      const call: Call = new Call(request, shard, timeoutMs, (response) => {
+      const call: Call = new Call(request, slot, shard, timeoutMs, (response) => {
         signal?.removeEventListener("abort", abort);
         resolve(response);
       });

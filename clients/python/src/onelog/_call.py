@@ -13,14 +13,14 @@ if TYPE_CHECKING:
 
 MAX_TIMEOUT = 55 * 60
 _READ_TYPES = (kv.OPERATION_TYPE_GET, kv.OPERATION_TYPE_CHECK)
-_SLOT_COUNT = 65535
+SLOT_COUNT = 65535
 _DEFAULT_RETENTION_MS = 24 * 3600_000
 
 
-def get_shard_index(key: bytes, shard_count: int) -> int:
+def get_slot(key: bytes) -> int:
     start = key.find(b"{") + 1
     end = key.find(b"}", start) if start else 0
-    return xxhash.xxh64_intdigest(key[start:end] if end > start else key) % _SLOT_COUNT * shard_count // _SLOT_COUNT
+    return xxhash.xxh64_intdigest(key[start:end] if end > start else key) % SLOT_COUNT
 
 
 class Shard:
@@ -52,7 +52,7 @@ class Call:
     __slots__ = (
         "request", "size", "is_read", "accepts_follower", "has_key", "on_done", "start_time", "wall_start_time",
         "deadline", "shard", "sequence", "connection", "request_id", "term", "is_unknown", "last_error",
-        "failure_count", "overload_count", "renewal_count", "key",
+        "failure_count", "overload_count", "renewal_count", "slot",
     )
     shard: Shard
 
@@ -65,11 +65,12 @@ class Call:
         operations = request.operations
         if operations:
             first = operations[0]
-            self.key = first.key
+            self.slot = get_slot(first.key)
             self.is_read = first.type in _READ_TYPES and all(other.type in _READ_TYPES for other in operations)
             self.accepts_follower = self.is_read and bool(request.consistency)
         else:
-            self.key, self.is_read, self.accepts_follower = request.scan.prefix, True, bool(request.scan.consistency)
+            self.slot, self.is_read = get_slot(request.scan.prefix), True
+            self.accepts_follower = bool(request.scan.consistency)
         self.has_key = not self.is_read and request.HasField("idempotency")
         self.connection: "Connection | None" = None
         self.last_error: kv.Error | None = None

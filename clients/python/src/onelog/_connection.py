@@ -59,8 +59,8 @@ class Connection(asyncio.Protocol):
         self._transport: asyncio.Transport | None = None
         self._input = bytearray()
         self._is_flush_scheduled = self._is_writing_paused = False
-        # Both pairs are indexed by is_read.
-        self._shed_permilles, self._shed_counts = (0, 0), [0, 0]
+        # Both have the writes, the reads, and the writes of the hot slot.
+        self._shed_permilles, self._shed_counts, self._hot_slot = (0, 0, 0), [0, 0, 0], 0
         self._receive_time = self._next_flush_time = 0.0
         self._dial_task = self._loop.create_task(self._dial(tls))
 
@@ -90,15 +90,16 @@ class Connection(asyncio.Protocol):
 
     def shed_call(self, call: Call, now: float) -> bool:
         """Reports whether a new call is among those that the node has asked not to get, and counts it."""
-        permille = self._shed_permilles[call.is_read]
+        kind = 1 if call.is_read else 2 if self._shed_permilles[2] and call.slot == self._hot_slot else 0
+        permille = self._shed_permilles[kind]
         if not permille or (not self.sent and now - self._receive_time > _SHED_LIFETIME):
             return False
         is_shed = random.randrange(1000) < permille
-        self._shed_counts[call.is_read] += is_shed
+        self._shed_counts[kind] += is_shed
         return is_shed
 
     def is_shedding(self) -> bool:
-        return any(self._shed_permilles)
+        return any(self._shed_permilles[:2])
 
     def add_call(self, call: Call) -> None:
         call.connection, self.queued[call.request_id] = self, call
@@ -141,7 +142,8 @@ class Connection(asyncio.Protocol):
         assert self._transport
         batch.sent_at_ms = int((now or time.monotonic()) * 1000) + 1
         if any(self._shed_counts):
-            (batch.shed_write_count, batch.shed_read_count), self._shed_counts = self._shed_counts, [0, 0]
+            batch.shed_write_count, batch.shed_read_count, batch.shed_hot_count = self._shed_counts
+            self._shed_counts = [0, 0, 0]
         body = batch.SerializeToString()
         self.is_awaiting = True
         self._transport.write(HEADER.pack(len(body)) + body)
@@ -169,8 +171,8 @@ class Connection(asyncio.Protocol):
     def _handle_batch(self, batch: kv.ResponseBatch) -> None:
         if batch.node_id not in (0, self.node.id):
             return self.close(f"it belongs to node {batch.node_id}, expected node {self.node.id}")
-        self._receive_time = time.monotonic()
-        self._shed_permilles = batch.shed_write_permille, batch.shed_read_permille
+        self._receive_time, self._hot_slot = time.monotonic(), batch.hot_slot
+        self._shed_permilles = batch.shed_write_permille, batch.shed_read_permille, batch.shed_hot_permille
         if self.node.connection is self and batch.draining:
             assert self._transport
             self._transport.write(HEADER.pack(FINAL_FLAG))

@@ -9,7 +9,7 @@ import ssl
 import time
 from collections.abc import Sequence
 
-from ._call import Call, Shard, get_shard_index
+from ._call import SLOT_COUNT, Call, Shard
 from ._connection import TICK_INTERVAL, Connection, Node, get_backoff
 from ._discovery import find_routing
 from .v1 import kv_pb2 as kv
@@ -61,7 +61,7 @@ class Router:
 
     def start_call(self, call: Call) -> None:
         now = time.monotonic()
-        call.shard = shard = self._shards[get_shard_index(call.key, len(self._shards))]
+        call.shard = shard = self._shards[call.slot * len(self._shards) // SLOT_COUNT]
         self._calls.add(call)
         self._outstanding_size += call.size + _CALL_OVERHEAD
         if error := self._refuse_call(call, now):

@@ -15,6 +15,7 @@ final class Call {
   /** It completes on a thread of the router, so no code of the user may depend on it directly. */
   final CompletableFuture<Kv.Response> response = new CompletableFuture<>();
   final Kv.Request.Builder request;
+  final int slot;
   final Shard shard;
   final int size;
   final int kind;
@@ -40,7 +41,8 @@ final class Call {
     }
     ByteString key = message.getOperationsCount() > 0 ? message.getOperations(0).getKey() : message.getScan().getPrefix();
     request = message.toBuilder();
-    shard = shards.get(Shard.getIndex(key, shards.size()));
+    slot = Shard.getSlot(key);
+    shard = shards.get((int) ((long) slot * shards.size() / Shard.SLOT_COUNT));
     size = message.getSerializedSize();
     kind = isRead ? READ : WRITE;
     acceptsFollower = isRead && message.getConsistencyValue() + message.getScan().getConsistencyValue() != 0;

@@ -28,6 +28,7 @@ final class Connection {
   private static final int MAX_BATCH_SIZE = 1 << 20;
   private static final int SHED_BATCH_INTERVAL_MS = 10;
   private static final int SHED_LIFETIME_MS = 1000;
+  private static final int HOT = 2;
 
   final Node node;
   final Map<Long, Call> sent = new LinkedHashMap<>();
@@ -47,9 +48,10 @@ final class Connection {
   private boolean isConnected;
   private boolean isDraining;
   private int silentTicks;
-  /** Both are indexed by Call.kind. */
-  private final int[] shedPermilles = new int[2];
-  private final int[] shedCounts = new int[2];
+  /** Both are indexed by Call.kind, or by HOT for the writes of hotSlot. */
+  private final int[] shedPermilles = new int[3];
+  private final int[] shedCounts = new int[3];
+  private int hotSlot;
   private long receiveTime;
 
   Connection(Router router, Node node) {
@@ -64,9 +66,10 @@ final class Connection {
 
   /** Reports whether a new call is among those that the node has asked not to get, and counts it. */
   boolean shedCall(Call call) {
+    int kind = call.kind == Call.WRITE && shedPermilles[HOT] > 0 && call.slot == hotSlot ? HOT : call.kind;
     boolean hasLapsed = sent.isEmpty() && call.startTime - receiveTime > SHED_LIFETIME_MS;
-    boolean isShed = !hasLapsed && ThreadLocalRandom.current().nextInt(1000) < shedPermilles[call.kind];
-    shedCounts[call.kind] += isShed ? 1 : 0;
+    boolean isShed = !hasLapsed && ThreadLocalRandom.current().nextInt(1000) < shedPermilles[kind];
+    shedCounts[kind] += isShed ? 1 : 0;
     return isShed;
   }
 
@@ -191,6 +194,7 @@ final class Connection {
       size += call.size;
     }
     batch.setSentAtMs(now).setShedReadCount(shedCounts[Call.READ]).setShedWriteCount(shedCounts[Call.WRITE]);
+    batch.setShedHotCount(shedCounts[HOT]);
     Arrays.fill(shedCounts, 0);
     ping = null;
     isAwaiting = true;
@@ -223,6 +227,8 @@ final class Connection {
     silentTicks = 0;
     shedPermilles[Call.READ] = batch.getShedReadPermille();
     shedPermilles[Call.WRITE] = batch.getShedWritePermille();
+    shedPermilles[HOT] = batch.getShedHotPermille();
+    hotSlot = batch.getHotSlot();
     if (node.connection == this && batch.getDraining()) {
       isDraining = true;
       detach(List.copyOf(queued.values()), "the node is stopping");

@@ -11,7 +11,7 @@ import java.util.Set;
  * <p>Invariant: every session sequence below firstUnanswered belongs to a call that has returned.
  */
 final class Shard {
-  private static final int SLOT_COUNT = 65535;
+  static final int SLOT_COUNT = 65535;
 
   List<Integer> replicaIds;
   int leaderId;
@@ -31,11 +31,11 @@ final class Shard {
     leaderId = replicaIds.get(0);
   }
 
-  static int getIndex(ByteString key, int shardCount) {
+  static int getSlot(ByteString key) {
     int start = findByte(key, '{', 0) + 1;
     int end = start > 0 ? findByte(key, '}', start) : 0;
     long hash = XxHash64.hashBytes((end > start ? key.substring(start, end) : key).asReadOnlyByteBuffer());
-    return (int) (Long.remainderUnsigned(hash, SLOT_COUNT) * shardCount / SLOT_COUNT);
+    return (int) Long.remainderUnsigned(hash, SLOT_COUNT);
   }
 
   void releaseSequence(long sequence) {
