@@ -101,13 +101,14 @@ func (g *proxyGroup) serveConnection(client net.Conn, nodeAddress string) {
 	defer node.Close()
 	reader := bufio.NewReader(client)
 	preamble, err := reader.Peek(preambleSize)
-	if err != nil {
+	switch {
+	case err != nil:
 		return
-	} else if string(preamble[:7]) != "\x89ONELOG" { // TLS, gRPC or the feed
+	case string(preamble[:7]) != "\x89ONELOG": // TLS, gRPC or the feed
 		go func() { _, _ = io.Copy(node, reader); node.Close() }()
 		_, _ = io.Copy(client, node)
 		return
-	} else if binary.LittleEndian.Uint64(preamble[8:]) != 0 {
+	case binary.LittleEndian.Uint64(preamble[8:]) != 0:
 		g.connectionCount.Add(1)
 	}
 	_, _ = io.CopyN(node, reader, preambleSize)
@@ -133,11 +134,12 @@ func copyFrames[Batch any, Pointer decodable[Batch]](destination io.Writer, sour
 		}
 		body, decoded := make([]byte, header&^finalFlag), Pointer(new(Batch))
 		_, err := io.ReadFull(source, body)
-		if err == nil && header&finalFlag != 0 {
+		switch {
+		case err == nil && header&finalFlag != 0:
 			_, err = destination.Write(append(binary.LittleEndian.AppendUint32(nil, header), body...))
-		} else if err == nil && decoded.UnmarshalVT(body) == nil && edit(decoded) {
+		case err == nil && decoded.UnmarshalVT(body) == nil && edit(decoded):
 			err = writeBatch(destination, decoded)
-		} else {
+		default:
 			return
 		}
 		if err != nil {

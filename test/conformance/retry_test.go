@@ -115,11 +115,11 @@ func checkRetryScripts(t *testing.T, current library, to target, hasKey bool) {
 	for _, script := range retryScripts {
 		attempts, response := runScript(d, to.proxies, script.actions, func() *onelogv1.Request {
 			keyCount++
-			if increment := newIncrement(fmt.Sprint(t.Name(), keyCount), 1); hasKey {
+			increment := newIncrement(fmt.Sprint(t.Name(), keyCount), 1)
+			if hasKey {
 				return newKeyedRequest("identity", increment)
-			} else {
-				return newRequest(increment)
 			}
+			return newRequest(increment)
 		})
 		require.Equal(t, script.expected, response.Outcome, "%s: %v", script.name, response)
 		require.Len(t, attempts, len(script.actions), script.name)

@@ -11,7 +11,7 @@ import * as kv from "./generated/onelog/v1/kv.js";
 const HEDGE_DELAY_MS = 200;
 const FETCH_TIMEOUT_MS = 10_000;
 /** The codes of a failed handshake that a retry does not change. */
-const REFUSAL_CODES = /^ERR_(SSL|TLS)_|CERT|SIGNATURE/;
+const REFUSAL_CODES = /^ERR_(SSL|TLS)_|CERT|SIGNATURE|EPROTO/;
 
 export interface Target {
   endpoints: readonly string[];
@@ -85,7 +85,7 @@ export async function findRouting(target: Target, signal: AbortSignal): Promise<
 export async function waitForRouting(target: Target, timeoutMs: number): Promise<kv.Routing> {
   const timeout = new AbortController();
   const timer = setTimeout(() => timeout.abort(), timeoutMs);
-  let failure = "no endpoint has answered";
+  let failure = "no endpoint has answered as the client address of a node";
   try {
     while (!timeout.signal.aborted) {
       try {

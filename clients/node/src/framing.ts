@@ -86,7 +86,7 @@ export async function* readFrames(socket: net.Socket, timeoutMs: number, signal:
     for await (const chunk of socket) {
       yield* splitter.addChunk(chunk as Buffer);
     }
-    throw new Error("the node has closed the connection");
+    throw new Error("the node has closed the connection, as it does if it requires TLS or is stopping");
   } finally {
     signal.removeEventListener("abort", abort);
     socket.destroy();

@@ -20,6 +20,8 @@ async def _read_routing(address: str, tls: ssl.SSLContext | None) -> kv.Routing:
     try:
         writer.write(encode_preamble(0))
         routing: kv.Routing = kv.ResponseBatch.FromString(await read_frame(reader)).routing
+    except EOFError:
+        raise ConnectionError("the node has closed the connection, as it does if it requires TLS") from None
     finally:
         writer.transport.abort()
     if not routing.shards:
@@ -55,7 +57,7 @@ async def find_routing(endpoints: Sequence[str], cluster_id: int, tls: ssl.SSLCo
                     tentative = task.result()
                     if not tentative.tentative:
                         return tentative
-                except (OSError, EOFError, DecodeError, asyncio.TimeoutError) as error:
+                except (OSError, DecodeError, asyncio.TimeoutError) as error:
                     failures.append(f"{address}: {str(error) or type(error).__name__}")
                     is_refused = isinstance(error, ssl.SSLError) and not isinstance(error, ssl.SSLEOFError)
                     is_permanent = is_permanent and (is_refused or isinstance(error, PermanentError))
@@ -75,7 +77,7 @@ async def wait_for_routing(
 ) -> kv.Routing:
     """Repeats find_routing until timeout seconds have passed, or no retry can help."""
     loop = asyncio.get_running_loop()
-    deadline, failure = loop.time() + timeout, "no endpoint has answered"
+    deadline, failure = loop.time() + timeout, "no endpoint has answered as the client address of a node"
     while loop.time() < deadline:
         try:
             return await asyncio.wait_for(find_routing(endpoints, cluster_id, tls), deadline - loop.time())

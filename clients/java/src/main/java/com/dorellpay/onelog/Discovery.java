@@ -1,5 +1,6 @@
 package com.dorellpay.onelog;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,7 +12,7 @@ import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLHandshakeException;
+import javax.net.ssl.SSLException;
 import onelog.v1.Kv;
 
 /** Finds the routing of a cluster through its endpoints. */
@@ -22,7 +23,7 @@ record Discovery(List<String> endpoints, long clusterId, SSLContext tls) {
 
   /** Repeats findRouting until timeoutMs has passed, or no retry can help. */
   Kv.Routing waitForRouting(long timeoutMs) throws IOException, InterruptedException {
-    String failure = "no endpoint has answered";
+    String failure = "no endpoint has answered as the client address of a node";
     for (long deadline = Timing.getNow() + timeoutMs; Timing.getNow() < deadline;) {
       try {
         return findRouting(deadline);
@@ -81,7 +82,7 @@ record Discovery(List<String> endpoints, long clusterId, SSLContext tls) {
   }
 
   private static boolean isPermanent(Throwable failure) {
-    boolean isRefused = failure instanceof SSLHandshakeException && !(failure.getCause() instanceof IOException);
+    boolean isRefused = failure instanceof SSLException && !(failure.getCause() instanceof IOException);
     return isRefused || failure instanceof FramedSocket.PermanentException;
   }
 
@@ -106,6 +107,8 @@ record Discovery(List<String> endpoints, long clusterId, SSLContext tls) {
         throw new IOException("the node has not joined a cluster");
       }
       return routing;
+    } catch (EOFException e) {
+      throw new IOException("the node has closed the connection, as it does if it requires TLS", e);
     }
   }
 }
