@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -36,6 +37,8 @@ type proxyGroup struct {
 	// connectionCount counts the connections that have a cluster ID, and lossCount those that an action has ended.
 	connectionCount, lossCount            atomic.Int64
 	maxBatchSize, shedCount, shedHotCount atomic.Int64
+	// refusalCount counts the transient errors of the nodes themselves.
+	refusalCount atomic.Int64
 	// editBatch, if set, changes each batch for the client.
 	editBatch atomic.Pointer[func(*onelogv1.ResponseBatch)]
 
@@ -186,6 +189,9 @@ func (a action) getAnswer(id uint64) *onelogv1.Response {
 
 func (c *proxiedConnection) editResponses(batch *onelogv1.ResponseBatch) (continues bool) {
 	for index, response := range batch.Responses {
+		if request.IsTransient(response) {
+			c.refusalCount.Add(1)
+		}
 		stored, _ := c.actions.LoadAndDelete(response.Id)
 		if chosen := stored.(action); chosen.losesReply {
 			c.lossCount.Add(1)

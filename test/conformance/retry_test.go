@@ -71,8 +71,11 @@ var retryScripts = []struct {
 	{name: "four new times", actions: slices.Repeat([]action{newTime}, 4), expected: request.Unknown, epoch: 3, renewsExpiry: true},
 }
 
-// runScript executes the requests of newMessage until one is not disturbed by a connection that the client has replaced on its own.
+// runScript executes the requests of newMessage until one runs undisturbed: the node refuses no attempt, and the client replaces no connection on its own.
 func runScript(d driver, proxies *proxyGroup, actions []action, newMessage func() *onelogv1.Request) (attempts []*onelogv1.Request, response *onelogv1.Response) {
+	countDisturbances := func() int64 {
+		return proxies.connectionCount.Load() - proxies.lossCount.Load() + proxies.refusalCount.Load()
+	}
 	devtest.WaitUntil(d.t, "the script runs undisturbed", func() bool {
 		d.requireApplied(newGet("connected"))
 		attempts = nil
@@ -82,10 +85,10 @@ func runScript(d driver, proxies *proxyGroup, actions []action, newMessage func(
 			}
 			return actions[len(attempts)-1]
 		})
-		spareCount := proxies.connectionCount.Load() - proxies.lossCount.Load()
+		disturbanceCount := countDisturbances()
 		response = d.execute(newMessage())
 		proxies.clearActions()
-		return proxies.connectionCount.Load()-proxies.lossCount.Load() == spareCount && (len(attempts) > 0 || !isOverloaded(response))
+		return countDisturbances() == disturbanceCount && (len(attempts) > 0 || !isOverloaded(response))
 	})
 	return attempts, response
 }

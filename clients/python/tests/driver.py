@@ -14,6 +14,8 @@ from typing import Any
 import onelog
 from onelog.v1 import feed_pb2 as feed, kv_pb2 as kv
 
+# With PYTHONUNBUFFERED, a write to sys.stdout.buffer can be partial.
+OUTPUT = open(sys.stdout.fileno(), "wb", closefd=False)
 BOUNDS = ("min", "max")
 ENDPOINTS = os.environ["ONELOG_ENDPOINTS"]
 OPERATION_CLASSES: dict[str, Any] = {
@@ -67,8 +69,8 @@ def convert_time(time: datetime | None) -> int:
 
 
 def print_message(message: Any) -> None:
-    sys.stdout.buffer.write(base64.b64encode(message.SerializeToString()) + b"\n")
-    sys.stdout.buffer.flush()
+    OUTPUT.write(base64.b64encode(message.SerializeToString()) + b"\n")
+    OUTPUT.flush()
 
 
 def add_result(response: kv.Response, result: Any) -> None:
