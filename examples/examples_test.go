@@ -69,13 +69,12 @@ func buildExample(t *testing.T, name string) []string {
 	return []string{devtest.BuildPackage(t, packagePrefix+name)}
 }
 
-// checkAuthorization checks a program that takes ACCOUNT PAYMENT_ID AMOUNT, beside the Go example.
-func checkAuthorization(t *testing.T, authorize []string) {
+func TestPayment_AuthorizesExactlyOnce(t *testing.T) {
 	b, payment := startBank(t), buildExample(t, "payment")
+	authorize := append(slices.Clip(payment), "authorize")
 	b.requireOutput("approved: balance 70", authorize, "alice p1 30")
 	b.requireOutput("approved: balance 50", authorize, "alice p2 20")
 	b.requireOutput("approved: balance 70", authorize, "alice p1 30")
-	b.requireOutput("approved: balance 70", payment, "authorize alice p1 30")
 	b.requireError("other parameters", authorize, "alice p1 31")
 	b.requireError("declined: insufficient funds", authorize, "alice p3 51")
 	b.requireError("positive integer", authorize, "alice p4 -5")
@@ -84,10 +83,6 @@ func checkAuthorization(t *testing.T, authorize []string) {
 	b.requireOutput("approved: balance 0", authorize, "alice p5 50")
 	b.requireOutput("approved: balance 30", payment, "release alice p1 30")
 	b.requireCounter(70, "{acct:alice}/held")
-}
-
-func TestPayment_AuthorizesExactlyOnce(t *testing.T) {
-	checkAuthorization(t, append(buildExample(t, "payment"), "authorize"))
 }
 
 func TestPayment_IsCapturedOrReleasedButNotBoth(t *testing.T) {

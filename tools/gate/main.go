@@ -36,8 +36,6 @@ var defaultEnvironment = map[string]string{
 	// These fix the schedule of every synctest bubble, and the inputs of the property tests.
 	"REPLAY_SEED": "0",
 	"RAPID_SEED":  "1",
-	// Only Debian's interpreter sees Debian's Python packages.
-	"PYTHON": "/usr/bin/python3",
 }
 
 // options are the command's flags.

@@ -5,6 +5,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -40,7 +41,7 @@ var steps = []step{
 		return p.planSuite(suite{packagePatterns: []string{"./..."}, namePattern: ".", hasOverlay: true, hasRaceDetector: true})
 	}},
 	{"mutation", nil, (*planner).planMutations},
-	{"external", []string{"chromium", "curl", "git", "grpc_python_plugin", "jq", "npm", "protoc", "weed"}, (*planner).planExternalTests},
+	{"external", []string{"chromium", "curl", "git", "jq", "weed"}, (*planner).planExternalTests},
 	{"clients", []string{"checkstyle", "git", "javac", "mvn", "mypy", "npm", "protoc"}, (*planner).planClientChecks},
 	{"limits", nil, func(p *planner) error {
 		return p.planSuite(suite{packagePatterns: []string{"./" + limitPackage}, namePattern: ".", tags: "external"})
@@ -95,7 +96,6 @@ func (p *planner) planScriptLint() error {
 	addFileCheck := func(name, command string) { p.addJob(toolClass, name, "bash", "-o", "pipefail", "-c", command) }
 	addFileCheck("pyflakes", `git ls-files -z '*.py' | xargs -0 pyflakes3`)
 	addFileCheck("shellcheck", `git grep -lzE '^#!/.*\b(ba)?sh$' -- ':!*.md' ':!*.go' | xargs -0 shellcheck`)
-	// The gRPC library and the generated code have no type stubs.
 	addFileCheck("mypy", `git ls-files -z '*.py' ':!test/' ':!clients/' | xargs -0 mypy --cache-dir="$TMPDIR" `+
 		`--disallow-untyped-defs --ignore-missing-imports --follow-imports=silent test/repro/run.py`)
 	return nil
@@ -107,31 +107,28 @@ func (p *planner) planToolChecks() error {
 	return nil
 }
 
-// planExternalTests adds the tests that need a browser, Python, Node, shell tools or the Git history, and the type check of the JavaScript files.
+// planExternalTests adds the tests that need a browser, other servers, shell tools or the Git history.
 func (p *planner) planExternalTests() error {
-	python := p.addPrerequisite(toolClass, "generate-python", "examples/python/generate.sh")
-	node := p.addPrerequisite(toolClass, "generate-node", "sh", "-c", "npm ci --ignore-scripts && npm run generate")
-	typeCheck := p.addJob(toolClass, "tsc", "sh", "-c", "npx --no -- tsc --allowJs --checkJs --noEmit --skipLibCheck --module nodenext --target es2022 "+
-		"*.js ../../internal/server/statuspage/assets/*.js")
-	node.directory, typeCheck.directory, typeCheck.prerequisites = "examples/node", "examples/node", []*job{node}
 	return p.planSuite(suite{
 		packagePatterns: []string{"./examples", "./test/manual", "./test/monitoring", "./test/compatibility", "./test/objectstorage"},
-		namePattern:     "^TestExternal", tags: "external", prerequisites: []*job{python, node},
+		namePattern:     "^TestExternal", tags: "external",
 	})
 }
 
 // planClientChecks builds and installs each library in clients/, lints it, and runs the conformance suite.
 func (p *planner) planClientChecks() error {
 	directory := filepath.Join(p.workDirectory, p.step, "libraries")
-	var installs []*job
+	installs := map[string]*job{}
 	for _, language := range []string{"java", "node", "python"} {
 		install := p.addPrerequisite(toolClass, "install:"+language, "clients/install.sh", language, directory)
 		p.addJob(toolClass, "lint:"+language, filepath.Join(directory, language, "lint")).prerequisites = []*job{install}
-		installs = append(installs, install)
+		installs[language] = install
 	}
+	p.addJob(toolClass, "tsc:status-page", "sh", "-c", `"$0" --allowJs --checkJs --noEmit --skipLibCheck --module nodenext --target es2022 `+
+		"internal/server/statuspage/assets/*.js", filepath.Join(directory, "node/clients/node/node_modules/.bin/tsc")).prerequisites = []*job{installs["node"]}
 	return p.planSuite(suite{
 		packagePatterns: []string{"./test/conformance"}, namePattern: ".", tags: "external",
-		testEnvironment: []string{"CLIENTS_INSTALL_DIRECTORY=" + directory}, prerequisites: installs,
+		testEnvironment: []string{"CLIENTS_INSTALL_DIRECTORY=" + directory}, prerequisites: slices.Collect(maps.Values(installs)),
 	})
 }
 
