@@ -45,7 +45,7 @@ node)
 java)
   # Maven writes to its local repository, so it gets links to the files of Debian's.
   cp --recursive --symbolic-link /usr/share/maven-repo "$output/maven-repo"
-  mvn --batch-mode --quiet --offline -Dmaven.repo.local="$output/maven-repo" compile jar:jar
+  MAVEN_OPTS=-XX:TieredStopAtLevel=1 mvn --batch-mode --quiet --offline -Dmaven.repo.local="$output/maven-repo" compile jar:jar
   rm -r "$output/maven-repo"
   cp target/*.jar "$output/onelog.jar"
   class_path=$output/onelog.jar:/usr/share/java/protobuf.jar
