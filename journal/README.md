@@ -20,6 +20,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | client | [Batching requests on client streams](client-batching.md) | current |
 | client | [The data path retries until the caller's deadline](client-deadlines.md) | current |
 | client | [Client failover without retry storms](client-failover.md) | superseded by [small-client](small-client.md) |
+| client | [Three more client libraries, and one suite for all four](client-libraries.md) | current |
 | client | [The framed client protocol](client-protocol.md) | current |
 | client | [HTTP identities, conditions and hosts](http-semantics.md) | current |
 | client | [Nodes push leaders](pushed-leaders.md) | current |
