@@ -80,27 +80,29 @@ func (c *erasedCustomer) runErasure() {
 }
 
 func TestSimulation_ErasesEachPartitionAtomicallyAndOnceUnderFaults(t *testing.T) {
-	runWithFaultSeeds(t, func(t *testing.T, options options, random *rand.Rand) {
-		options.purgeInterval = 2 * time.Second
-		runSimulation(t, options, func(s *simulation) {
-			defer s.startLoadSchedule()()
-			ctx, cancel := context.WithCancel(s.ctx)
-			defer cancel()
-			customer := &erasedCustomer{holdAccount: holdAccount{simulation: s, random: rand.New(rand.NewPCG(options.seed, 0))}}
-			var group sync.WaitGroup
-			group.Go(func() {
-				for ; ctx.Err() == nil; time.Sleep(time.Second) {
-					customer.runErasure()
-				}
-			})
-			time.Sleep(2 * time.Second)
-			s.runFaultSchedule(random)
-			s.healAll()
-			defer runInBackground(s.ctx, s.trustDisksOfReducedShards)()
-			cancel()
-			group.Wait()
-			require.Positive(s.t, customer.erasureCount)
+	t.Parallel()
+	seed := max(*seedFlag, 1)
+	random := rand.New(rand.NewPCG(seed, 0))
+	options := drawOptions(seed, random)
+	options.purgeInterval = 2 * time.Second
+	runSimulation(t, options, func(s *simulation) {
+		defer s.startLoadSchedule()()
+		ctx, cancel := context.WithCancel(s.ctx)
+		defer cancel()
+		customer := &erasedCustomer{holdAccount: holdAccount{simulation: s, random: rand.New(rand.NewPCG(options.seed, 0))}}
+		var group sync.WaitGroup
+		group.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(time.Second) {
+				customer.runErasure()
+			}
 		})
+		time.Sleep(2 * time.Second)
+		s.runFaultSchedule(random)
+		s.healAll()
+		defer runInBackground(s.ctx, s.trustDisksOfReducedShards)()
+		cancel()
+		group.Wait()
+		require.Positive(s.t, customer.erasureCount)
 	})
 }
 

@@ -16,11 +16,11 @@ import (
 )
 
 // startDisjointTransfers keeps transfers in flight between all pairs of shards. None waits for another.
-func (s *simulation) startDisjointTransfers(callerCount int) (stop func()) {
+func (s *simulation) startDisjointTransfers(firstIndex, callerCount int) (stop func()) {
 	return runInBackground(s.ctx, func(ctx context.Context) {
 		var callers sync.WaitGroup
 		defer callers.Wait()
-		for index := range callerCount {
+		for index := firstIndex; index < firstIndex+callerCount; index++ {
 			random := rand.New(rand.NewPCG(s.options.seed, uint64(index)))
 			callers.Go(func() {
 				for ctx.Err() == nil {
@@ -38,11 +38,18 @@ func (s *simulation) startDisjointTransfers(callerCount int) (stop func()) {
 func TestRecover_ReportsTransactionsAndAbortsNoneBeforeAResume(t *testing.T) {
 	runIdleCluster(t, newTransactionOptions(), func(s *simulation) {
 		s.createWorkload()
-		stopTransfers := s.startDisjointTransfers(200)
-		time.Sleep(100 * time.Millisecond)
+		stopTransfers := s.startDisjointTransfers(0, 100)
 		nodeIDs := s.requireAdminClient(s.adminDialer.Dial).GetTopology().Shards[1].NodeIds
+		time.Sleep(100 * time.Millisecond)
+		// These transfers are prepared, and get no vote before the loss.
+		for _, machine := range s.nodes {
+			machine.stallDisk(300*time.Millisecond, isLogFile)
+		}
+		stopUndecided := s.startDisjointTransfers(100, 100)
+		time.Sleep(100 * time.Millisecond)
 		s.replaceMachines(s.nodes[nodeIDs[0]-1], s.nodes[nodeIDs[1]-1])
 		stopTransfers()
+		stopUndecided()
 		time.Sleep(5 * time.Second)
 		result, err := s.recoverWithOptions(recovery.SourceOptions{})
 		require.NoError(s.t, err)
