@@ -22,6 +22,8 @@ The steps are sweeps, which timers already had, and alternate with those. Each s
 - The first version answered when the fence had committed. That breaks strict serializability: a transaction that prepared before the fence can be
   decided after the answer, and must still be ordered before the erasure. So the answer follows the last step.
 - The first steps had 128 KiB whatever the log's segment size, and the simulation's check of the log budget failed. They now take the entry size limit.
+- Steps of 16 KiB instead of 256 KiB took 7.7 to 8.3 s for a million records instead of 2.7 to 2.9 s. The worst second of other transfers had a p99 of
+  89 to 117 ms instead of 151 to 160, on a busy host where idle seconds reached 60. That gain is within the noise, so the large steps stay.
 - A home with votes that waited behind a fence could block another erasure through its intents, and that one the first. It is refused instead.
 - A stored result keeps its fingerprint. Without it, another request under the same key would be told "applied".
 - The results of sessions name no partition. A slot in each would cost every write two bytes, so the purge waits for their expiry instead.

@@ -24,3 +24,7 @@ prepare time, so a wrong clock on the operator's machine moves that boundary.
 
 `resume` can only abort. A command that commits an intent was not built, because the operator can send the listed writes as a new transaction.
 A transaction that had finished everywhere cannot be listed, since its decision is forgotten.
+
+**A wrong measurement.** The `hold` workload first reported refunds 9 s late. It took the time of a refund from the expiry of a receipt with a TTL of a day,
+and the store adds 0.01% to every TTL. A capture leaves its timer behind, so nine of ten timers that a sweep examines are stale. One leader with two cores passes
+about 220,000 per second. Deleting the timer with its record would move that work out of a burst, and was not tried.
