@@ -5,10 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"sync/atomic"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/eventloop"
+	"github.com/dorellpay/onelog/internal/network"
 	"github.com/dorellpay/onelog/internal/rpc"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -64,6 +66,7 @@ func (c *connection) serveStream(ctx context.Context) error {
 	var certificateName atomic.Pointer[string]
 	dialer := l.router.config.Dialer
 	dialer.TLS = observeCertificate(dialer.TLS, &certificateName)
+	dialer.Network = observedNetwork{dialer.Network, func() { c.silenceTimer.Reset(handshakeTimeout) }}
 	l.router.connectionCount.Add(1)
 	stream, err := dialer.OpenFramedStream(ctx, l.address, l.router.clusterID)
 	if err != nil {
@@ -93,6 +96,20 @@ func (c *connection) serveStream(ctx context.Context) error {
 	defer l.socket.Store(nil)
 	socket.Start(c)
 	return <-c.closed
+}
+
+// observedNetwork calls onDial after each successful dial.
+type observedNetwork struct {
+	network.Network
+	onDial func()
+}
+
+func (n observedNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	connection, err := n.Network.Dial(ctx, address)
+	if err == nil {
+		n.onDial()
+	}
+	return connection, err
 }
 
 // HandleInput implements eventloop.Handler.

@@ -60,7 +60,7 @@ func TestSubmit_ResumesSoonAfterElectionWhenLeaderFails(t *testing.T) {
 				for range count {
 					requireAppliedBy(t, 3, <-responses)
 				}
-				require.LessOrEqual(t, f.client.GetStats().RetryCount, uint64(2*count))
+				require.LessOrEqual(t, f.client.GetStats().RetryCount, uint64(2*count+20), "two repeats per call, and the search")
 			})
 		})
 	}

@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -17,6 +18,7 @@ const (
 	// standbyRedialDelay is the downtime after which a link is dialed only to receive pushes. A node
 	// at its connection limit closes idle connections, and each redial would close another client's.
 	standbyRedialDelay = 10 * time.Second
+	maxStandbyDelay    = 10 * time.Second
 	// relayDelay is how long a leader must be unusable before another node is asked to forward to it.
 	relayDelay = 450 * time.Millisecond
 	// relayTimeout bounds one attempt through a relay, which may have lost the leader too.
@@ -67,6 +69,9 @@ func (s *shard) adoptPushedLeader(source, leader *link, term uint64, now time.Du
 	if term <= s.pushedTerm || s.router.isClosed.Load() {
 		return
 	}
+	if s.pushedTerm != 0 && leader != s.leader {
+		s.router.delayStandbyDials(now)
+	}
 	s.pushedTerm = term
 	s.requestVisit()
 	switch {
@@ -88,8 +93,18 @@ func (s *shard) adoptPushedLeader(source, leader *link, term uint64, now time.Du
 	}
 }
 
+// delayStandbyDials follows a change of a leader, at which all clients would dial a new standby while their backlogs need the CPU.
+func (r *Router) delayStandbyDials(now time.Duration) {
+	if now >= time.Duration(r.standbyDialAt.Load()) {
+		r.standbyDialAt.Store(int64(now + maxStandbyDelay - rand.N(maxStandbyDelay*9/10)))
+	}
+}
+
 // adoptLeader dispatches the waiting calls, and moves those at other nodes for which another attempt is safe.
 func (s *shard) adoptLeader(leader *link, now time.Duration) {
+	if s.pushedTerm != 0 && leader == s.standby {
+		s.router.delayStandbyDials(now)
+	}
 	s.route = route{leader: leader, pushedTerm: s.pushedTerm, standby: s.standby}
 	s.moveCalls(now, func(current *link) bool { return current != leader })
 }
@@ -117,7 +132,7 @@ func (s *shard) withdrawIfSafe(c *call) {
 // successor, so a failover needs no dial. In a spread copyset, each replica already has a connection.
 func (s *shard) keepStandby(now time.Duration) {
 	table := s.router.table.Load()
-	if s.standby != s.leader && s.standby.isResponsive() && s.standbyVersion == table.version {
+	if s.standby != s.leader && (s.standby.isResponsive() || s.standby.isDialing()) && s.standbyVersion == table.version {
 		return
 	}
 	replicas := table.getReplicas(s.id)
@@ -129,7 +144,8 @@ func (s *shard) keepStandby(now time.Duration) {
 	for _, id := range replicas {
 		switch l := table.links[id]; {
 		case l == s.leader:
-		case l.isResponsive():
+		case !l.isStarted.Load() && s.leader.isResponsive() && now < time.Duration(s.router.standbyDialAt.Load()):
+		case l.isResponsive() || l.isDialing():
 			s.standby = l
 			l.startLink()
 			return
@@ -155,6 +171,7 @@ func (s *shard) takeSearchTurn(c *call, now time.Duration) (target *link) {
 	}
 	// A push will end the wait, unless only this client has lost the leader. One of the leader's shards finds that out for all.
 	if s.searchCount > 0 && s.leader != nil && s.pushedTerm != 0 && s.standby.isResponsive() && !s.leader.takeSharedSearchTurn(now) {
+		*searchAt = now + maxSearchDelay
 		return nil
 	}
 	*searchAt = now + getBackoff(s.searchCount, min(max(maxRetryDelay, time.Duration(s.searchCount)*minRetryDelay), maxSearchDelay))

@@ -33,8 +33,10 @@ const (
 	reconnectDelay, maxReconnectDelay = 100 * time.Millisecond, 800 * time.Millisecond
 	// descriptorDelay follows a dial that failed at the process's limit of open files.
 	descriptorDelay = 2 * time.Second
-	// connectTimeout lasts until the node's first message, and between the messages of a draining stream.
+	// connectTimeout bounds a dial, and the time between the messages of a draining stream.
 	connectTimeout = 3 * time.Second
+	// handshakeTimeout lasts from the dial to the node's first message. A repeated handshake would only wait behind the others again.
+	handshakeTimeout = 10 * time.Second
 )
 
 // link is the stream to one node. It connects on first use, and reconnects while calls need it. An unusable link
@@ -103,6 +105,11 @@ func (l *link) isUsable() bool {
 // isResponsive reports whether the link is usable and not late, and has a descriptor or can expect one.
 func (l *link) isResponsive() bool {
 	return l.isUsable() && l.getPingAge() < pingTimeout && (l.isStarted.Load() || !l.router.lacksDescriptors(l.router.getNow()))
+}
+
+// isDialing reports whether the first connection is pending, and not overdue. Another dial would only compete with its handshake.
+func (l *link) isDialing() bool {
+	return l.isUsable() && l.isStarted.Load() && l.receivedAt.Load() == 0 && l.getPingAge() < unusableTimeout/2
 }
 
 // getPingAge returns 0 without an outstanding ping.
@@ -196,7 +203,7 @@ func (l *link) checkLiveness(now time.Duration) {
 		l.markUnusable(max(now-unusableTimeout, 1))
 		drop := l.dropConnection
 		time.AfterFunc(silenceTimeout, func() {
-			if drop != nil && l.pingedAt.Load() == pingedAt {
+			if l.socket.Load() != nil && l.pingedAt.Load() == pingedAt {
 				drop()
 			}
 		})

@@ -94,9 +94,11 @@ type Router struct {
 	// hasConfirmedTime is set once clusterStartMs has come from a ready node.
 	hasConfirmedTime atomic.Bool
 
-	outstandingBytes      atomic.Int64
-	fullMessage           string
-	retryBudget           retryBudget
+	outstandingBytes atomic.Int64
+	fullMessage      string
+	retryBudget      retryBudget
+	// standbyDialAt is the time before which no standby of a responsive leader is dialed.
+	standbyDialAt         atomic.Int64
 	lacksDescriptorsUntil atomic.Int64
 
 	retryCount, overloadCount, searchCount, batchCount, pingCount, connectionCount atomic.Uint64

@@ -9,6 +9,9 @@ const (
 	// sweepInterval is the resolution of all timeouts and backoffs. One periodic
 	// sweep replaces a timer per request.
 	sweepInterval = 20 * time.Millisecond
+	// A late sweep shows that the process is short of CPU. It delays the next by lateSweepFactor times as much, up to maxSweepDelay,
+	// because the sweeps of thousands of clients would otherwise starve the handshakes and responses for which their calls wait.
+	lateSweepFactor, maxSweepDelay = 4, 500 * time.Millisecond
 	// maxSweptStep bounds what one sweep adds to Router.sweptTime.
 	maxSweptStep = 3 * sweepInterval / 2
 	// A sweep visits at least minSweptCount calls of a shard, and every call is
@@ -33,12 +36,17 @@ type activeShard struct {
 	// dispatchedAt is that of the oldest attempt, or never.
 	quietUntil, dispatchedAt time.Duration
 	id                       uint32
+	// isSearching is set if all calls wait for a leader, which was not usable.
+	isSearching bool
 }
 
 // skipVisit reports whether the shard is still quiet, after it has checked the links as a visit would.
 func (r *Router) skipVisit(active activeShard, now time.Duration) (isQuiet bool) {
 	if active.leader == nil || now >= active.quietUntil || r.needsVisit[active.id-1].Load() {
 		return false
+	}
+	if active.isSearching {
+		return !active.leader.isUsable() && active.leader.getRelay(now) == nil
 	}
 	if active.dispatchedAt != never {
 		active.leader.checkAnswers(active.standby, now-active.dispatchedAt, now)
@@ -73,8 +81,13 @@ func (s *shard) describeActivity(now time.Duration) activeShard {
 		return active
 	}
 	active.quietUntil = now + min(now-s.tail.startedAt, sweepsPerCycle*sweepInterval)
+	active.isSearching = !s.leader.isUsable()
 	for c := s.head; c != nil; c = c.next {
 		switch {
+		case active.isSearching && c.link != nil:
+			return active
+		case active.isSearching:
+			active.quietUntil = min(active.quietUntil, max(c.retryAt, *s.getSearchTime(c)))
 		case c.link == nil && now < c.retryAt:
 			active.quietUntil = min(active.quietUntil, c.retryAt)
 		case c.link == s.leader && !c.acceptsFollower:
@@ -125,6 +138,7 @@ func (r *Router) runSweeps() {
 		r.sweptTime.Add(int64(min(now-sweptAt, maxSweptStep)))
 		sweptAt = now
 		r.mutex.Lock()
+		lateness := now - cmp.Or(r.sweepDueAt, now)
 		shards = append(shards, r.activeShards...)
 		r.activeShards, r.sweepDueAt = r.activeShards[:0], 0
 		r.mutex.Unlock()
@@ -143,7 +157,7 @@ func (r *Router) runSweeps() {
 		}
 		r.mutex.Lock()
 		if shards = remaining; len(shards) > 0 && r.sweepDueAt == 0 {
-			r.scheduleSweep(r.getNow(), sweepInterval)
+			r.scheduleSweep(r.getNow(), min(max(sweepInterval, lateSweepFactor*lateness), maxSweepDelay))
 		}
 		r.mutex.Unlock()
 	}
