@@ -89,8 +89,6 @@ type Limiter struct {
 	windowCount int
 	// baseLatencyMs exceeds the lowest recent latency by 1, or is 0 before the first result.
 	baseLatencyMs int64
-	// usualDelayMs is what requests take beyond the base latency without any overload, as on a busy host. The owner sets it.
-	usualDelayMs int64
 	// meanCount is a moving average of the requests that finish in the base latency plus queueDelayMs.
 	meanCount float64
 	// resumeDeadlineMs is the time before which a slowdown continues the one that was last limited.
@@ -112,7 +110,7 @@ func (l *Limiter) endOverload() {
 		// A gap in the arrivals ends the limit but not the slowdown, whose backlog must not form again.
 		l.resumeDeadlineMs = l.windowStart + l.resumeTimeoutMs
 	}
-	*l = Limiter{usual: l.usual, baseLatencyMs: l.baseLatencyMs, usualDelayMs: l.usualDelayMs, resumeDeadlineMs: l.resumeDeadlineMs, resumeTimeoutMs: l.resumeTimeoutMs}
+	*l = Limiter{usual: l.usual, baseLatencyMs: l.baseLatencyMs, resumeDeadlineMs: l.resumeDeadlineMs, resumeTimeoutMs: l.resumeTimeoutMs}
 }
 
 func (l *Limiter) recordUsualArrivals(ended window) {
@@ -172,14 +170,12 @@ func (l *Limiter) UpdateLimit(nowMs int64, requestCount int) {
 	l.windowStart, l.current = nowMs, window{}
 }
 
-func (l *Limiter) getTargetLatencyMs() int64 { return l.baseLatencyMs + l.usualDelayMs + queueDelayMs }
-
 // computeLimit adds two standard deviations of a Poisson count. That favors the smaller
 // of the shards and clients that share a bottleneck, and so moves them toward equal shares.
 func computeLimit(meanCount float64) int { return int(meanCount+2*math.Sqrt(meanCount)) + 2 }
 
 func (l *Limiter) detectOverload(ended window, requestCount int) {
-	isGrowing := ended.getExcessCount() > 0 && requestCount > computeLimit(ended.getFinishedIn(l.getTargetLatencyMs()))
+	isGrowing := ended.getExcessCount() > 0 && requestCount > computeLimit(ended.getFinishedIn(l.baseLatencyMs+queueDelayMs))
 	// The backlog of an outage would take many times that outage to drain beside so many arrivals.
 	isLingering := 4*ended.arrivalCount >= 3*ended.finishedCount && ended.isLongBacklog(requestCount)
 	l.backlogPeriod.addWindow(ended)
@@ -215,7 +211,7 @@ func (l *Limiter) detectOverload(ended window, requestCount int) {
 		} else if !isResumed {
 			l.resumeTimeoutMs = 0
 		}
-		l.meanCount = l.growth.getFinishedIn(l.getTargetLatencyMs())
+		l.meanCount = l.growth.getFinishedIn(l.baseLatencyMs + queueDelayMs)
 		l.limit = computeLimit(l.meanCount)
 	}
 }
@@ -229,7 +225,7 @@ func (l *Limiter) continueOverload(ended window, requestCount int) {
 		l.endOverload()
 		return
 	}
-	latencyMs := l.getTargetLatencyMs()
+	latencyMs := l.baseLatencyMs + queueDelayMs
 	l.meanCount = max(l.meanCount+ended.getFinishedIn(latencyMs), l.growth.getFinishedIn(latencyMs)) / 2
 	l.limit = computeLimit(l.meanCount)
 	l.recent.addWindow(ended)

@@ -19,8 +19,6 @@ const (
 	// After one, a queue that has recently been shorter than minStandingDelay is not limited.
 	// The mean delay of a queue is taken to be at most standingFactor times its minimum.
 	minStandingDelay, standingFactor = QueueDelay / 3, 2
-	// usualSampleCount is about the number of updates that usualDelay covers.
-	usualSampleCount = 32
 	// maxExpectedLatency bounds the wait of the requests that are admitted at the start of an overload.
 	maxExpectedLatency = 500 * time.Millisecond
 	// lateDelay is the longest burst that the sockets may hold without causing any shedding.
@@ -113,8 +111,6 @@ type Controller struct {
 	meanLatency time.Duration
 	// standingDelay is what every recent request has spent in the node's queues, or maxTransitDelay without a recent stall.
 	standingDelay, stalledAt time.Duration
-	// usualDelay is a moving average of the time beyond the base latency, outside any backlog.
-	usualDelay time.Duration
 }
 
 // RecordShed counts the requests that client has refused itself.
@@ -306,22 +302,10 @@ func (c *Controller) updateLimits(now time.Duration) {
 	// A disk that is always slow raises the standing delay at any rate, and one that often stalls raises the requests in progress.
 	if limit := c.limiter.GetLimit(); limit != 0 && ended.readCount > 0 {
 		baseLatency := time.Duration(c.limiter.baseLatencyMs) * time.Millisecond
-		latency := time.Duration(c.limiter.getTargetLatencyMs()) * time.Millisecond * time.Duration(ended.requestCountSum/ended.readCount) / time.Duration(limit)
+		latency := (baseLatency + QueueDelay) * time.Duration(ended.requestCountSum/ended.readCount) / time.Duration(limit)
 		queueDelay += min(max(latency-baseLatency, 0), standingFactor*c.standingDelay)
 	}
-	c.updateUsualDelay(ended)
-	c.share.updateShare(ended, max(queueDelay-c.usualDelay, 0), c.limiter.getBacklogRate(), c.sockets.readShare)
-}
-
-// updateUsualDelay learns the part of the latency that no refusal would remove. Where a busy host makes that
-// long, a queue of the normal length would leave the node idle.
-func (c *Controller) updateUsualDelay(ended interval) {
-	if ended.servedCount == 0 || c.share.maxDemand != 0 || c.limiter.GetLimit() != 0 || c.limiter.HasBacklog() || c.sockets.age > 0 {
-		return
-	}
-	delay := ended.getMeanTransitDelay() + c.meanLatency - time.Duration(c.limiter.baseLatencyMs)*time.Millisecond
-	c.usualDelay += (min(max(delay, 0), QueueDelay) - c.usualDelay) / usualSampleCount
-	c.limiter.usualDelayMs = c.usualDelay.Milliseconds()
+	c.share.updateShare(ended, queueDelay, c.limiter.getBacklogRate(), c.sockets.readShare)
 }
 
 // updateStandingDelay lets the requests in progress exceed the limit while commits often stall, unless they also queue.
