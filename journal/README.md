@@ -61,6 +61,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | node | [The division of `node`](node-packages.md) | current |
 | overload | [One admission controller per node, and a ratio for its clients](node-admission.md) | current |
 | overload | [Overload: a bound on the delay, deadlines and fair shares](overload-delay.md) | current |
+| overload | [Goodput and latency under overload, after the first controller](overload-goodput.md) | current |
 | overload | [Overload: bounding the queue by its own speed](overload.md) | current |
 | overload | [Memory and connections of clients](request-memory.md) | current |
 | overload | [A shard that cannot flush](throttling.md) | current |
