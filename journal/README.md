@@ -8,6 +8,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 
 | Area | Entry | Status |
 |---|---|---|
+| api | [A change feed that any node serves by polling the logs](change-feed.md) | current |
 | api | [Operations at expiry](operations-at-expiry.md) | current |
 | api | [Appends, reverse scans, checks and resolve](statements.md) | current |
 | architecture | [Where the applied index lives](applied-index.md) | current |

@@ -1,0 +1,52 @@
+---
+kind: decision
+area: api
+status: current
+---
+# A change feed that any node serves by polling the logs
+
+## Problem
+
+Nobody could reconcile or fill a warehouse without comparing exports. The log has every change, but per shard, on five nodes, without request boundaries, and only for about a minute.
+
+## Who merges the shards
+
+| Option | Result |
+|---|---|
+| Each library reads the nodes | Failover, cuts and cursors in four languages, and tenants would need the raw log. Not built |
+| The called node reads all logs | Chosen. A library is one loop. The cost is that a consumer's whole share passes through one node, also for a narrow prefix |
+
+## How the log is read
+
+| Option | Result |
+|---|---|
+| A stream per node | Its shards are interleaved, so stopping exactly at a cut needs a buffer per shard. Not built |
+| A call per node every 20 ms, with all positions | Chosen. The node has no state, and a response that passes a cut is trimmed and asked for again |
+| Only from followers | Built first. In the simulation, one write to an idle shard was not delivered within 100 ms, because a leader announces a commit only after a whole tick without appends |
+| A follower asks for the read index | Each answer steps the Raft library, which steady followers avoid. Not built |
+| Followers until the reader has caught up, and then leaders | Chosen for the feed. The archive stays on followers |
+
+## Cuts with whole transactions
+
+A cut has a decision before its participants' records, so the balances at a cut of the log do not add up. In the simulation, no cut in 4 s of transfers was whole by chance.
+
+| Option | Result |
+|---|---|
+| List the missing parts in the cut's line | Every consumer must add them to its totals, and its table is never a state of the cluster. Not built |
+| Extend the cut until it is closed | A missing part follows those of later transactions on the same counter, so under load it need not end. Not built |
+| Send the missing parts early | The value of an increment in escrow is unknown before its turn. Not built |
+| Hold the decisions until the earlier ones are complete, and check that at the cut | Chosen. The check alone decides, so a timeout of the hold only costs a cut |
+
+All readers share one publisher of cuts, so the holds do not multiply with the consumers. An attempt that was slow is followed by a longer pause.
+
+## Request boundaries
+
+Format 5 had a summary with a list of operation types and one of deltas, about 10 bytes per increment. An empty summary and a tag for increments take 3 to 4, and a put or a delete shows in its record.
+With `payments` on three nodes, the log's payload was 487 bytes per write against 479 for the same build without them, which is 1.7%. With `services` the difference was below the noise of 1%.
+
+## Wrong guesses
+
+- That a resumed snapshot should send only the changes of the keys that it had already sent. A consumer may have applied more than its stored cursor covers, and would keep a deleted record. All changes are sent.
+- That a heartbeat shows a healthy feed. A node that is cut off from its peers sent them forever. It now ends the feed after 10 s.
+- That hiding the idempotency key of a request with unreadable changes is enough. A request may only check a key of the partition that scopes its idempotency key.
+- That equal final records test a consumer's failover. A client that restarted its snapshot at each failure passed. The checker now refuses a snapshot after a cut.
