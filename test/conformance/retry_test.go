@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -192,6 +193,8 @@ func TestConcurrentCalls_AreBatchedAndShedOnRequest(t *testing.T) {
 			}
 			group.Wait()
 		}
+		// The first burst accumulates while the proxy delays the answer to the first ping.
+		to.proxies.setBatchEditor(func(*onelogv1.ResponseBatch) { time.Sleep(100 * time.Millisecond) })
 		devtest.WaitUntil(t, "calls share a batch", func() bool { sendBurst(); return to.proxies.maxBatchSize.Load() > 1 })
 		to.proxies.setBatchEditor(func(batch *onelogv1.ResponseBatch) { batch.ShedWritePermille = 700 })
 		devtest.WaitUntil(t, "shed calls are reported", func() bool { sendBurst(); return to.proxies.shedCount.Load() > 0 })

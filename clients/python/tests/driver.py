@@ -176,12 +176,14 @@ async def serve_with_asyncio() -> None:
             async for batch in batches:
                 print_batch(batch)
 
+    lines = asyncio.StreamReader(limit=64 << 20)
+    await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(lines), sys.stdin)
     async with asyncio.TaskGroup() as group:
         async with await onelog.AsyncClient.connect(ENDPOINTS, tls=load_tls(), timeout=600) as client:
             print("ready", flush=True)
             if sys.argv[2:]:
                 group.create_task(print_changes())
-            while line := await asyncio.to_thread(sys.stdin.buffer.readline):
+            while line := await lines.readline():
                 group.create_task(execute_line(line))
 
 
