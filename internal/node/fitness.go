@@ -46,7 +46,8 @@ func (s *store) checkHealth() (flags transport.Flags) {
 		flags |= transport.FlagUnfit
 	}
 	missesVoter := slices.ContainsFunc(s.workers, func(w *worker) bool { return w.missesVoter.Load() })
-	if (missesVoter || s.health.IsReadingTables()) && format.GetVersion(s.node.LoadTopology()) >= consensus.DeclinesFormatVersion {
+	if (missesVoter || s.health.IsReadingTables() || s.engine.IsLoadingFilters()) &&
+		format.GetVersion(s.node.LoadTopology()) >= consensus.DeclinesFormatVersion {
 		flags |= transport.FlagDeclinesLeadership
 	}
 	if s.isReady() {

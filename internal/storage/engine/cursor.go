@@ -15,6 +15,8 @@ type keyCursor interface {
 	getError() error
 	// getBlockBytes returns the size of the blocks that the cursor has read, from the cache or the disk.
 	getBlockBytes() uint64
+	// getOverwrittenBytes returns about the size of the passed records that a newer entry of the tables hides.
+	getOverwrittenBytes() uint64
 }
 
 // tableCursor reads the keys of the tables in either order, deleted ones included.
@@ -32,6 +34,8 @@ type tableCursor struct {
 	isReverse bool
 	// key is the last one that Pebble has shown to observeKey.
 	key []byte
+	// shownBytes is the size of the keys that observeKey has seen, and of the values that getValue has returned.
+	shownBytes uint64
 }
 
 // maxLimit is above every key, and the zero limit is above none.
@@ -40,7 +44,7 @@ var maxLimit = [3]byte{0xFF, 0xFF, 0xFF}
 // observeKey is the iterator's SkipPoint. It skips nothing.
 func (c *tableCursor) observeKey(key []byte) bool {
 	c.key, c.limit = append(c.key[:0], key...), [3]byte{}
-	if c.isReverse {
+	if c.shownBytes += uint64(len(key)); c.isReverse {
 		c.limit = maxLimit
 	}
 	return false
@@ -82,7 +86,14 @@ func (c *tableCursor) getValue() ([]byte, error) {
 	if c.state == pebble.IterAtLimit {
 		return nil, nil
 	}
-	return c.iterator.ValueAndErr()
+	value, err := c.iterator.ValueAndErr()
+	c.shownBytes += uint64(len(value))
+	return value, err
+}
+
+func (c *tableCursor) getOverwrittenBytes() uint64 {
+	stats := c.iterator.Stats().InternalStats
+	return max(stats.KeyBytes+stats.ValueBytes, c.shownBytes) - c.shownBytes
 }
 
 func (c *tableCursor) getBlockBytes() uint64 { return c.iterator.Stats().InternalStats.BlockBytes }

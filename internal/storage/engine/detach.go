@@ -104,6 +104,8 @@ func (c *detachedCursor) getError() error           { return c.err }
 // getBlockBytes is 0, so only the number of dead records ends a step.
 func (c *detachedCursor) getBlockBytes() uint64 { return 0 }
 
+func (c *detachedCursor) getOverwrittenBytes() uint64 { return c.merger.overwrittenBytes }
+
 func (c *detachedCursor) close() {
 	if c.merger != nil {
 		c.merger.closeTables()

@@ -95,7 +95,9 @@ type Engine struct {
 	lastRunID, resultReadCount atomic.Uint64
 	runCandidates              shardQueue
 	// runLock serializes the tasks that replace runs. It precedes the lock of a shard.
-	runLock, runWakeup chan struct{}
+	runLock                     chan struct{}
+	runMaintainer, filterLoader backgroundJob
+	isLoadingFilters            atomic.Bool
 
 	mutex  sync.Mutex // Guards the fields below. Never held across I/O.
 	closed bool
@@ -109,8 +111,6 @@ type Engine struct {
 	unreadable     unreadableTables
 	positions      tablePositions
 	stats          Stats
-	// runProblem is the error of the last maintenance of the runs, or "".
-	runProblem string
 	// statsChanged is closed and replaced when stats changes.
 	statsChanged chan struct{}
 	// refreshCount numbers the calls of refreshStats, and storedRefreshNumber is that of stats.
@@ -136,7 +136,8 @@ func Open(options Options) (*Engine, error) {
 	e.refreshStats()
 	e.refreshDamage()
 	e.calls.Go(e.runMaintenance)
-	e.calls.Go(e.runRunMaintenance)
+	e.calls.Go(func() { e.runJob(&e.runMaintainer, e.maintainCandidates) })
+	e.calls.Go(func() { e.runJob(&e.filterLoader, e.fitFilters) })
 	e.calls.Go(e.runDamageTracker)
 	e.calls.Go(e.runRereads)
 	e.calls.Go(e.runFilterBuilder)
@@ -158,7 +159,8 @@ func newEngine(options Options) *Engine {
 		hashSeed:       maphash.MakeSeed(),
 		filterRequests: make(chan *shard),
 		runLock:        make(chan struct{}, 1),
-		runWakeup:      make(chan struct{}, 1),
+		runMaintainer:  backgroundJob{wakeup: make(chan struct{}, 1)},
+		filterLoader:   backgroundJob{wakeup: make(chan struct{}, 1)},
 		iterators:      map[*pebble.Iterator]struct{}{},
 		statsChanged:   make(chan struct{}),
 		unreadable:     unreadableTables{failures: map[string]readFailure{}, wakeup: make(chan struct{}, 1)},

@@ -102,6 +102,9 @@ func (e *Engine) reclaimExpired(shard *shard) (hasMore bool, liveShare float64, 
 		shard.rewrite = nil
 		return false, 0, nil
 	}
+	if err := e.rewriteDeadRange(shard); err != nil {
+		return shard.rewrite != nil, 0, fmt.Errorf("rewrite a range of shard %d: %w", shard.span.Shard, err)
+	}
 	if shard.rewrite == nil {
 		// No compaction is running, and a failed one has reset discardedBytes. A
 		// remainder belongs to a bucket that has not ended yet.
@@ -110,7 +113,7 @@ func (e *Engine) reclaimExpired(shard *shard) (hasMore bool, liveShare float64, 
 		shard.histogram.expiredBytes -= discardedBytes
 		isIdle := shard.isIdle
 		shard.isIdle = false
-		if isDue, err := e.isRewriteDue(shard, shard.histogram.expiredBytes, isIdle); !isDue {
+		if isDue, err := e.isRewriteDue(shard, max(shard.histogram.expiredBytes, shard.overwrittenBytes.Swap(0)), isIdle); !isDue {
 			return false, 0, err
 		}
 		shard.startRewrite()
@@ -165,6 +168,7 @@ func (e *Engine) rewriteChunk(shard *shard) error {
 	if isLast {
 		shard.rewrite, shard.hasMainResults = nil, false
 		shard.unmergedBytes.Store(0)
+		shard.overwrittenBytes.Store(0)
 		shard.discardedBytes.Store(0)
 		e.setExpiryState(shard, histogram, state)
 	}

@@ -11,8 +11,8 @@ import (
 	"github.com/dorellpay/onelog/internal/keyspace"
 )
 
-// purgePollInterval is the time between two searches for the obsolete files that a purge awaits.
-const purgePollInterval = 100 * time.Millisecond
+// purgePollInterval is the time between two searches for the obsolete files that a purge awaits. Each lists all tables.
+const purgePollInterval = time.Second
 
 var errUnknownTime = errors.New("the shard is not loaded, or its flush is being retried")
 

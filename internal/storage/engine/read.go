@@ -294,6 +294,9 @@ func (v *View) WalkStep(shardTime shardtime.Time, visit func(key, record []byte)
 		}
 		tables.seekFirstKey(v.lower, v.upper)
 	}
+	owner := v.engine.findShard(v.lower)
+	dead := v.startDeadKeys(owner)
+	defer v.engine.reportDeadKeys(owner, &dead)
 	for deadCount := 0; lastKey == nil; {
 		if v.engine.ctx.Err() != nil {
 			return nil, context.Cause(v.engine.ctx)
@@ -322,9 +325,16 @@ func (v *View) WalkStep(shardTime shardtime.Time, visit func(key, record []byte)
 		if lost != nil && (key == nil || v.order.compareKeys(key, firstLostKey) >= 0) {
 			return nil, newLostRangeError(lost)
 		} else if key == nil {
+			v.reportOverwrittenBytes(owner, tables)
 			return nil, nil
 		}
-		if _, isLive := getExpiry(key, value, &shardTime); isLive && !isStateKey(key) {
+		_, isLive := getExpiry(key, value, &shardTime)
+		if order < 0 && !isLive {
+			dead.addDeadRecord(key, value)
+		} else if order <= 0 {
+			dead.addLiveRecord(len(key) + len(value))
+		}
+		if isLive && !isStateKey(key) {
 			if value, err = v.resolveLiveStub(key, value); err != nil {
 				return nil, v.engine.checkError(err)
 			} else if !visit(key, value) {

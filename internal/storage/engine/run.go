@@ -188,5 +188,6 @@ func (e *Engine) discoverRuns() error {
 		sets[slot] = runSet{}.replaceRuns(nil, runs...)
 	}
 	e.runSets.Store(&sets)
+	e.isLoadingFilters.Store(len(sets) > 0)
 	return err
 }

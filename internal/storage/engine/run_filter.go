@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -132,17 +131,25 @@ func (e *Engine) readTrailer(owner *run, prefix string, visit func(keySuffix, va
 	return cmp.Or(pinned.Close(), e.checkError(err))
 }
 
-func (e *Engine) loadSummary(owner *run) error {
-	if owner.summary.Load() != nil {
-		return nil
-	}
-	return e.readTrailer(owner, summaryKey, func(_, value []byte) error {
-		summary, err := decodeRunSummary(value)
-		if err == nil {
-			owner.summary.Store(summary)
+// loadSummaries skips a damaged shard, because each attempt would read the damaged block again.
+func (e *Engine) loadSummaries(owner *shard) error {
+	for _, member := range e.getRunSet(owner).listRuns() {
+		if member.summary.Load() != nil || e.hasDamagedTable(owner) {
+			continue
 		}
-		return err
-	})
+		err := e.readTrailer(member, summaryKey, func(_, value []byte) error {
+			summary, err := decodeRunSummary(value)
+			if err == nil {
+				member.summary.Store(summary)
+				e.addRunCandidate(owner)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (e *Engine) loadFilter(owner *run, isNarrow bool) error {
@@ -182,11 +189,17 @@ func planFilters(plans []filterPlan, budget uint64) {
 	}
 }
 
-// fitFilters loads and drops the filters of the runs with a summary, so that they fit Options.RunFilterBudget.
+// IsLoadingFilters reports whether the engine has yet to read the filters of the runs that it found at Open.
+// Until then the lookup of a new idempotency key reads every run of its shard.
+func (e *Engine) IsLoadingFilters() bool { return e.isLoadingFilters.Load() }
+
+// fitFilters loads and drops the filters of the runs, so that they fit Options.RunFilterBudget.
 func (e *Engine) fitFilters() (err error) {
+	defer e.isLoadingFilters.Store(false)
 	var plans []filterPlan
 	var wideSize, size uint64
 	for _, owner := range *e.shards.Load() {
+		err = cmp.Or(err, e.ignoreDamage(e.loadSummaries(owner)))
 		for _, member := range e.getRunSet(owner).listRuns() {
 			if summary := member.summary.Load(); summary != nil {
 				plans, wideSize = append(plans, filterPlan{owner: owner, run: member, wideSize: summary.filterSize}), wideSize+summary.filterSize
@@ -199,12 +212,12 @@ func (e *Engine) fitFilters() (err error) {
 		if plan.size == 0 {
 			plan.run.filter.Store(nil)
 		} else if plan.size < plan.run.filter.Load().getSize() {
-			err = errors.Join(err, e.applyFilterPlan(plan))
+			err = cmp.Or(err, e.applyFilterPlan(plan))
 		}
 	}
 	for _, plan := range plans {
 		if plan.size > plan.run.filter.Load().getSize() {
-			err = errors.Join(err, e.applyFilterPlan(plan))
+			err = cmp.Or(err, e.applyFilterPlan(plan))
 		}
 		size += plan.run.filter.Load().getSize()
 	}
@@ -214,10 +227,10 @@ func (e *Engine) fitFilters() (err error) {
 	return err
 }
 
-// applyFilterPlan skips a damaged shard, because each attempt would read the damaged block again.
+// applyFilterPlan skips a damaged shard, as loadSummaries does.
 func (e *Engine) applyFilterPlan(plan filterPlan) error {
 	if e.hasDamagedTable(plan.owner) {
 		return nil
 	}
-	return e.loadFilter(plan.run, plan.size < plan.wideSize)
+	return e.ignoreDamage(e.loadFilter(plan.run, plan.size < plan.wideSize))
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -95,74 +96,62 @@ func (e *Engine) hasRunTask(owner *shard, shardTime *shardtime.Time) bool {
 	return e.planRunTask(set.results, shardTime).inputs != nil || e.planRunTask(set.values, shardTime).inputs != nil
 }
 
+// addRunCandidate follows each change of a shard's runs or flushed time.
 func (e *Engine) addRunCandidate(owner *shard) {
 	if !e.getRunSet(owner).isEmpty() {
 		e.runCandidates.addShard(owner)
+		wakeup.Signal(e.runMaintainer.wakeup)
 	}
-	// A shard that has lost its runs frees the memory of their filters.
-	wakeup.Signal(e.runWakeup)
+	wakeup.Signal(e.filterLoader.wakeup)
 }
 
-// runRunMaintenance loads, merges and drops runs until the engine stops.
-func (e *Engine) runRunMaintenance() {
+// backgroundJob is work that follows each wakeup, and is retried after an error.
+type backgroundJob struct {
+	wakeup chan struct{}
+	// problem is nil unless the last attempt has failed.
+	problem atomic.Pointer[string]
+}
+
+func (j *backgroundJob) getProblem() string { return *cmp.Or(j.problem.Load(), new("")) }
+
+// runJob returns when the engine stops.
+func (e *Engine) runJob(job *backgroundJob, work func() error) {
 	priority.LowerPermanently()
 	for retryDelay := time.Duration(0); e.ctx.Err() == nil; {
-		err := e.maintainCandidates()
-		if err == nil {
-			e.setRunProblem("")
+		if err := work(); err == nil {
+			job.problem.Store(nil)
 			retryDelay = 0
 			select {
-			case <-e.runWakeup:
+			case <-job.wakeup:
 			case <-e.ctx.Done():
 			}
 		} else if e.ctx.Err() == nil {
 			e.options.Logger.Warn("the maintenance of runs failed and will be retried", "error", err)
-			e.setRunProblem(err.Error())
+			job.problem.Store(new(err.Error()))
 			retryDelay = min(max(2*retryDelay, maintenanceRetryDelay), maxMaintenanceRetryDelay)
 			_ = clock.Sleep(e.ctx, retryDelay)
 		}
 	}
 }
 
-func (e *Engine) setRunProblem(problem string) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.runProblem = problem
-}
-
 // maintainCandidates handles each candidate once. One that fails, or may have another task, is a candidate again.
-// The filters come first, because lookups read the tables without them.
 func (e *Engine) maintainCandidates() (err error) {
-	candidates := e.runCandidates.takeShards()
-	for _, owner := range candidates {
-		err = cmp.Or(err, e.checkCandidate(owner, e.loadSummaries(owner)))
-	}
-	err = cmp.Or(e.fitFilters(), err)
-	for _, owner := range candidates {
-		err = cmp.Or(e.checkCandidate(owner, e.maintainRuns(owner)), err)
+	for _, owner := range e.runCandidates.takeShards() {
+		if shardError := e.ignoreDamage(e.maintainRuns(owner)); shardError != nil {
+			e.runCandidates.addShard(owner)
+			err = fmt.Errorf("shard %d: %w", owner.span.Shard, shardError)
+		}
 		e.runCandidates.finishShard()
 	}
 	return err
 }
 
-// checkCandidate returns nil for damage, after which the repair makes the shard a candidate.
-func (e *Engine) checkCandidate(owner *shard, err error) error {
-	if err = e.checkError(err); err == nil || errors.Is(err, ErrDamaged) {
+// ignoreDamage returns nil for the damage of a shard, whose repair starts the work again.
+func (e *Engine) ignoreDamage(err error) error {
+	if err = e.checkError(err); errors.Is(err, ErrDamaged) {
 		return nil
 	}
-	e.runCandidates.addShard(owner)
-	return fmt.Errorf("shard %d: %w", owner.span.Shard, err)
-}
-
-func (e *Engine) loadSummaries(owner *shard) error {
-	for _, member := range e.getRunSet(owner).listRuns() {
-		if member.summary.Load() == nil && e.hasDamagedTable(owner) {
-			return nil
-		} else if err := e.loadSummary(member); err != nil {
-			return err
-		}
-	}
-	return nil
+	return err
 }
 
 // captureRuns returns the set and the flushed time of a shard, which match. The time is nil if it is unknown.

@@ -169,6 +169,12 @@ func TestRunFilters_StayWithinTheirBudget(t *testing.T) {
 		for round := range 4 {
 			f.flushRecords(f.makeResults(round*1000, 1000, 1_000_000), 1)
 		}
+		f.device.SetHook(func(operation simdisk.Operation) error {
+			if operation.Kind == simdisk.KindRead && isTable(operation.Path) {
+				time.Sleep(time.Millisecond)
+			}
+			return nil
+		})
 		wideSize := int64(f.engine.GetStats().WideRunFilterBytes)
 		for _, test := range []struct {
 			budget             int64
@@ -176,6 +182,10 @@ func TestRunFilters_StayWithinTheirBudget(t *testing.T) {
 		}{{wideSize, 0, 5}, {wideSize / 2, 100, 220}, {wideSize / 4, 10_000, 10_000}} {
 			f.options.RunFilterBudget = test.budget
 			f.restartEngine()
+			require.True(t, f.engine.IsLoadingFilters())
+			f.requireModel()
+			time.Sleep(time.Second)
+			require.False(t, f.engine.IsLoadingFilters())
 			require.EqualValues(t, test.budget, f.engine.GetStats().RunFilterBytes)
 			count := f.countPassingKeys()
 			require.True(t, count >= test.minCount && count <= test.maxCount, "%d keys pass with a budget of %d", count, test.budget)

@@ -21,6 +21,8 @@ type salvageMerger struct {
 	key, value []byte
 	// isHidden is set if a damaged block may have a newer version of key.
 	isHidden bool
+	// overwrittenBytes is the size of the older versions of the main keys that the merger has passed.
+	overwrittenBytes uint64
 }
 
 // newSalvageMerger returns a merger at the lowest key from firstKey on. The caller closes its tables.
@@ -54,11 +56,16 @@ func (e *Engine) newMerger(span keyspace.Span, levels [][]pebble.SSTableInfo, fi
 }
 
 func (m *salvageMerger) advanceKey() error {
+	isNewest := true
 	for _, cursor := range m.cursors {
-		if bytes.Equal(cursor.key, m.key) {
-			if err := cursor.advanceKey(); err != nil {
-				return err
-			}
+		if !bytes.Equal(cursor.key, m.key) {
+			continue
+		} else if !isNewest {
+			m.overwrittenBytes += uint64(len(cursor.key) + len(cursor.value))
+		}
+		isNewest = false
+		if err := cursor.advanceKey(); err != nil {
+			return err
 		}
 	}
 	if bytes.Equal(m.runs.key, m.key) {

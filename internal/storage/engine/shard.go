@@ -48,6 +48,11 @@ type shard struct {
 	// unmergedBytes counts what flushes have written since the last rewrite or installation, or since Open.
 	unmergedBytes atomic.Uint64
 
+	// deadRange is nil, or awaits rewriteDeadRange. rangeGeneration is Engine.generation after the last one.
+	deadRange       atomic.Pointer[pebble.KeyRange]
+	rangeGeneration atomic.Uint64
+	// overwrittenBytes is the finding of a walk, until the next check for a rewrite.
+	overwrittenBytes atomic.Uint64
 	// hiddenValueBytes estimates the values in runs that have lost their stubs since Open.
 	hiddenValueBytes atomic.Uint64
 

@@ -43,8 +43,8 @@ type Stats struct {
 func (e *Engine) GetStats() Stats {
 	e.mutex.Lock()
 	stats := e.stats
-	stats.MaintenanceProblem = cmp.Or(stats.MaintenanceProblem, e.runProblem)
 	e.mutex.Unlock()
+	stats.MaintenanceProblem = cmp.Or(stats.MaintenanceProblem, e.runMaintainer.getProblem(), e.filterLoader.getProblem())
 	stats.ObsoleteBytes += e.fs.retained.getObsoleteSize()
 	stats.RunBacklog, stats.ResultReadCount = uint64(e.runCandidates.countShards()), e.resultReadCount.Load()
 	stats.ReusedBytes = e.fs.pool.getReusedBytes()
