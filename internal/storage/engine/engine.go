@@ -176,7 +176,7 @@ func newEngine(options Options) *Engine {
 		e.registerShard(span)
 	}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
-	e.fs = &guardedFS{FS: options.FS, ctx: e.ctx, cancel: e.cancel, pauseCompaction: e.pauseMaintenance}
+	e.fs = &guardedFS{FS: options.FS, ctx: e.ctx, cancel: e.cancel, pauseCompaction: e.pauseMaintenance, pauseRemoval: e.pauseRemoval}
 	e.fs.descriptors = newDescriptorCache(options.MaxOpenTableCount)
 	e.fs.pool.inodes = map[string]*tableInode{}
 	e.pebbleOptions = e.makePebbleOptions()

@@ -37,9 +37,11 @@ type guardedFS struct {
 	tableBytes, metadataBytes atomic.Uint64
 	// pauseCompaction follows each piece of a compaction's output.
 	pauseCompaction func(startTime time.Time)
-	pool            filePool
-	descriptors     *descriptorCache
-	retained        retainedFiles
+	// pauseRemoval follows the removal of a large table.
+	pauseRemoval func(startTime time.Time)
+	pool         filePool
+	descriptors  *descriptorCache
+	retained     retainedFiles
 }
 
 func (fs *guardedFS) startRuntime(onFailure func(error)) { fs.onFailure.Store(&onFailure) }
@@ -194,6 +196,11 @@ func (fs *guardedFS) Remove(name string) error {
 	}
 	if isManifest(fs.PathBase(name)) {
 		_ = fs.FS.Remove(name + disk.CopySuffix) // The next Open removes a copy that remains.
+	}
+	if isTable(name) && !fs.isStaged(name) && fs.onFailure.Load() != nil {
+		if info, err := fs.FS.Stat(name); err == nil && info.Size() >= minPacedRemovalSize {
+			defer fs.pauseRemoval(time.Now())
+		}
 	}
 	return fs.checkOpenError(fs.FS.Remove(name))
 }

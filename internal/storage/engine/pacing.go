@@ -12,6 +12,8 @@ const (
 	// maxPauseFactor is the length of a pause, in durations of the work before it.
 	maxPauseFactor = 15
 	maxPause       = 2 * time.Second
+	// minPacedRemovalSize is the size of a file whose removal takes about as long as a few syncs.
+	minPacedRemovalSize = 1 << 20
 	// maxCongestionPause lets maintenance progress on a disk that stays congested.
 	maxCongestionPause = 10 * time.Second
 )
@@ -39,5 +41,14 @@ func (e *Engine) pauseWork(startTime time.Time, headroom float64) {
 	pause := min(scaleDuration(pauseStart.Sub(startTime)*maxPauseFactor), maxPause)
 	for pause > 0 && clock.Sleep(e.ctx, pause) == nil {
 		pause = min(e.options.Congestion.GetRemainingTime(), scaleDuration(maxCongestionPause)-time.Since(pauseStart))
+	}
+}
+
+// pauseRemoval follows the removal of a file, which began at startTime. With online discard, a removal can block the
+// device for about 0.5 ms per MiB, so the files of a compaction or of the pool would together stall the log's syncs.
+// It ignores congestion, because Pebble's queue of removals is bounded. See journal/tail-spikes.md.
+func (e *Engine) pauseRemoval(startTime time.Time) {
+	if !e.isShortOfSpace.Load() && !e.tuning.SkipsPauses {
+		_ = clock.Sleep(e.ctx, min(time.Since(startTime)*maxPauseFactor, maxPause))
 	}
 }

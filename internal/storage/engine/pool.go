@@ -12,6 +12,8 @@ import (
 const (
 	// maxPoolSize is about what one round of compactions frees with the default budgets.
 	maxPoolSize = 512 << 20
+	// poolExcessDivisor gives the share by which the pool may exceed its limit between two trims.
+	poolExcessDivisor = 8
 	// maxPoolAge bounds how long a pooled file keeps deleted records. It covers the time between two such rounds at peak.
 	maxPoolAge = 15 * time.Minute
 	// poolIdleTime without a new table empties the pool. At such a load new blocks delay no sync.
@@ -45,7 +47,7 @@ type filePool struct {
 	// files is ordered by size.
 	files                         []pooledFile
 	size, sizeLimit, bufferedSize int64
-	// requestTime is that of the last takeFile.
+	// requestTime is that of the last takeFile or markRequest.
 	requestTime time.Time
 	reusedBytes uint64
 }
@@ -91,7 +93,12 @@ func (p *filePool) removeLink(path string, isReusable bool) (isPooled bool) {
 		return false
 	}
 	delete(p.inodes, path)
-	if inode.linkCount--; !isReusable || inode.linkCount > 0 || inode.openCount > 0 || p.size+inode.size > p.sizeLimit {
+	sizeLimit := p.sizeLimit
+	if p.countFilesUpTo(inode.size) < len(p.files) {
+		// A shorter file fits more tables, so it may displace a longer one at the next trim.
+		sizeLimit += sizeLimit / poolExcessDivisor
+	}
+	if inode.linkCount--; !isReusable || inode.linkCount > 0 || inode.openCount > 0 || p.size+inode.size > sizeLimit {
 		return false
 	}
 	p.files, p.size = slices.Insert(p.files, p.countFilesUpTo(inode.size), pooledFile{path, inode.size, time.Now()}), p.size+inode.size
@@ -134,6 +141,12 @@ func (p *filePool) takeFile(size int64) (path string) {
 	return file.path
 }
 
+func (p *filePool) markRequest() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.requestTime = time.Now()
+}
+
 func (p *filePool) getReusedBytes() uint64 {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -165,6 +178,9 @@ func (e *Engine) runPoolTrimmer() {
 		e.mutex.Unlock()
 		if e.isShortOfSpace.Load() {
 			sizeLimit = 0
+		} else if e.options.Congestion.GetRemainingTime() > 0 {
+			// Flushes and compactions only wait, so the pool is not idle.
+			e.fs.pool.markRequest()
 		}
 		e.trimPool(sizeLimit)
 	}

@@ -127,6 +127,43 @@ func TestPool_RemovesItsFiles(t *testing.T) {
 	}
 }
 
+func TestPool_WhenFullReplacesALongFileWithShortOnes(t *testing.T) {
+	f := newPoolFixture(t, simdisk.New(1))
+	f.fs.pool.sizeLimit = 8000
+	for number, size := range []int{8000, 100, 9000} {
+		f.writeTable(number, size)
+	}
+	for number := range 3 {
+		require.NoError(t, f.fs.Remove(getTablePath(number)))
+	}
+	require.Equal(t, []string{getTablePath(0)}, f.fs.pool.takeUnneededFiles(8000))
+	require.Equal(t, 100, f.writeTable(3, 9000))
+}
+
+func TestRemovals_OfLargeTablesLeaveTheDiskMostlyIdle(t *testing.T) {
+	configure := func(options *Options) { options.Tuning.TableSize = minPacedRemovalSize }
+	testWithRuns(t, configure, func(t *testing.T, f *runFixture) {
+		records := map[string]string{}
+		for number := range 4 {
+			records[string(makeKey(f.span, number))] = string(makeRecord(uint64(number+1), 0, minPacedRemovalSize))
+		}
+		require.NoError(t, installModel(f.engine, f.span, shardModel{index: 1, records: records}))
+		f.restartEngine()
+		const removalTime = 10 * time.Millisecond
+		f.device.SetHook(func(operation simdisk.Operation) error {
+			if operation.Kind == simdisk.KindRemove && !f.engine.fs.isStaged(operation.Path) {
+				time.Sleep(removalTime)
+			}
+			return nil
+		})
+		require.NoError(t, installModel(f.engine, f.span, shardModel{index: 2}))
+		time.Sleep(maxPauseFactor * removalTime)
+		require.Greater(t, f.device.GetUsedBytes(), int64(3*minPacedRemovalSize))
+		time.Sleep(5 * maxPauseFactor * removalTime)
+		require.Less(t, f.device.GetUsedBytes(), int64(minPacedRemovalSize))
+	})
+}
+
 // Pebble's Abort calls Sync, and skips Close if that fails.
 func TestTableFile_ReleasesItsBuffersAndItsFileAtAFailedWrite(t *testing.T) {
 	device := simdisk.New(1)
