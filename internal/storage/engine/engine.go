@@ -93,7 +93,9 @@ type Engine struct {
 	// runSets is replaced under mutex.
 	runSets                    atomic.Pointer[runSets]
 	lastRunID, resultReadCount atomic.Uint64
-	runCandidates              shardQueue
+	// passFlushCount is Stats.FlushCount at the start of the last maintainCandidates.
+	passFlushCount atomic.Uint64
+	runCandidates  shardQueue
 	// runLock serializes the tasks that replace runs. It precedes the lock of a shard.
 	runLock                     chan struct{}
 	runMaintainer, filterLoader backgroundJob

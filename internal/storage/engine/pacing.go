@@ -31,6 +31,14 @@ func (e *Engine) pauseMaintenance(startTime time.Time) {
 	e.pauseWork(startTime, 2-float64(depth)/float64(e.tuning.Level0Depth))
 }
 
+// pauseRunTask follows a piece of a run's copy. All shards need the same task at about the same time, and wait for each other.
+// So the pauses end when, during one pass over them, each has flushed as many runs as its next merge takes.
+func (e *Engine) pauseRunTask(startTime time.Time) {
+	startCount := e.passFlushCount.Load()
+	flushCount, shardCount := e.GetStats().FlushCount-startCount, max(len(*e.runSets.Load()), 1)
+	e.pauseWork(startTime, 1-float64(flushCount)/float64(shardCount*e.tuning.RunFanIn))
+}
+
 // pauseWork takes the full pause at a headroom of 1 or more, and none at 0 or less.
 func (e *Engine) pauseWork(startTime time.Time, headroom float64) {
 	if headroom <= 0 || e.isShortOfSpace.Load() || e.tuning.SkipsPauses {

@@ -52,8 +52,6 @@ type runTask struct {
 	inputs []*run
 	// shardTime was the flushed time when all inputs existed, so it applies to their records even after a rewind.
 	shardTime *shardtime.Time
-	// backlog is the number of inputs beyond fanIn, in parts of fanIn. The pauses end at 1.
-	backlog float64
 	// dropsOldVersions also leaves out the idempotency records of which another run has a newer version.
 	dropsOldVersions bool
 }
@@ -80,7 +78,7 @@ func (e *Engine) planRunTask(runs []*run, shardTime *shardtime.Time) runTask {
 	task := runTask{inputs: expired, shardTime: shardTime}
 	for tier := 0; task.inputs == nil && len(tiers) > 0; tier++ {
 		if inputs := tiers[tier]; len(inputs) >= fanIn {
-			task.inputs, task.backlog = inputs[:min(len(inputs), 2*fanIn)], float64(len(inputs)-fanIn)/float64(fanIn)
+			task.inputs = inputs[:min(len(inputs), 2*fanIn)]
 		}
 		delete(tiers, tier)
 	}
@@ -136,6 +134,7 @@ func (e *Engine) runJob(job *backgroundJob, work func() error) {
 
 // maintainCandidates handles each candidate once. One that fails, or may have another task, is a candidate again.
 func (e *Engine) maintainCandidates() (err error) {
+	e.passFlushCount.Store(e.GetStats().FlushCount)
 	for _, owner := range e.runCandidates.takeShards() {
 		if shardError := e.ignoreDamage(e.maintainRuns(owner)); shardError != nil {
 			e.runCandidates.addShard(owner)

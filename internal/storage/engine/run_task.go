@@ -101,7 +101,7 @@ func (e *Engine) copyRuns(ctx context.Context, owner *shard, task *runTask, writ
 		if err := e.copyRunEntries(owner, task, merger, writer); err != nil {
 			return err
 		}
-		e.pauseWork(startTime, 1-task.backlog)
+		e.pauseRunTask(startTime)
 	}
 	return context.Cause(ctx)
 }
