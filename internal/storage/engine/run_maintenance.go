@@ -69,7 +69,7 @@ func (e *Engine) planRunTask(runs []*run, shardTime *shardtime.Time) runTask {
 		case summary == nil:
 		case summary.hasExpired(now):
 			expired = append(expired, member)
-		case summary.isHalfExpired(now) && summary.size >= 2*e.getMinRewriteGain() || summary.medianExpiry <= now && e.isShortOfSpace.Load():
+		case summary.isHalfExpired(now) && summary.size >= 2*e.getMinRewriteGain() || summary.earlyExpiry <= now && e.isShortOfSpace.Load():
 			halfExpired = []*run{member}
 		case summary.isYoung(now):
 			tiers[summary.getTier(fanIn)] = append(tiers[summary.getTier(fanIn)], member)

@@ -163,6 +163,21 @@ func TestRuns_LoseTheirExpiredHalfWhenTheRestLastsLong(t *testing.T) {
 	})
 }
 
+func TestRuns_LoseASmallExpiredPartOnlyWhenSpaceIsShort(t *testing.T) {
+	testWithRuns(t, nil, func(t *testing.T, f *runFixture) {
+		records := f.makeResults(0, 200, 1000)
+		maps.Copy(records, f.makeResults(200, 800, 1_000_000))
+		f.flushRecords(records, 0)
+		f.flushRecords(nil, 1000)
+		before := f.engine.GetStats()
+		require.Zero(t, before.RunMergeBytes)
+		f.engine.SetShortOfSpace(true)
+		synctest.Wait()
+		require.Less(t, f.engine.GetStats().TableBytes, before.TableBytes*9/10)
+		f.requireModel()
+	})
+}
+
 func TestRunFilters_StayWithinTheirBudget(t *testing.T) {
 	configure := func(options *Options) { options.Tuning.RunFanIn = 100 }
 	testWithRuns(t, configure, func(t *testing.T, f *runFixture) {

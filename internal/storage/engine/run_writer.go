@@ -23,14 +23,14 @@ type runSummary struct {
 	size uint64
 	// startTime is the shard's time when the oldest of the records was flushed.
 	startTime uint64
-	// Half of size has expired at medianExpiry, and all of it at lastExpiry.
-	medianExpiry, lastExpiry uint64
+	// A sixteenth of size has expired at earlyExpiry, half of it at medianExpiry, and all of it at lastExpiry.
+	earlyExpiry, medianExpiry, lastExpiry uint64
 	// filterSize is the memory of the filter with wide fingerprints.
 	filterSize uint64
 }
 
 func (s *runSummary) listFields() []*uint64 {
-	return []*uint64{&s.keyCount, &s.size, &s.startTime, &s.medianExpiry, &s.lastExpiry, &s.filterSize}
+	return []*uint64{&s.keyCount, &s.size, &s.startTime, &s.earlyExpiry, &s.medianExpiry, &s.lastExpiry, &s.filterSize}
 }
 
 func (s *runSummary) encodeFields() (encoded []byte) {
@@ -65,8 +65,9 @@ func (s *expirySample) addRecord(size int, expiresAt uint64) {
 	}
 }
 
-func (s *expirySample) getMedian() uint64 {
-	return slices.Sorted(slices.Values(s.times))[len(s.times)/2]
+// getQuantile returns the time at which 1/divisor of the bytes has expired.
+func (s *expirySample) getQuantile(divisor int) uint64 {
+	return slices.Sorted(slices.Values(s.times))[len(s.times)/divisor]
 }
 
 // runWriter builds the staged tables of one run.
@@ -105,7 +106,8 @@ func (w *runWriter) finishRun(startTime uint64) ([]*run, error) {
 		return nil, err
 	}
 	summary := w.summary
-	summary.size, summary.startTime, summary.medianExpiry, summary.filterSize = w.expiries.size, startTime, w.expiries.getMedian(), filter.size
+	summary.size, summary.startTime, summary.filterSize = w.expiries.size, startTime, filter.size
+	summary.earlyExpiry, summary.medianExpiry = w.expiries.getQuantile(16), w.expiries.getQuantile(2)
 	if err := w.tables.addEntry(w.run.makeKey(summaryKey), summary.encodeFields()); err != nil {
 		return nil, err
 	}
