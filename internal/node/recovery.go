@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/engine"
@@ -145,6 +146,7 @@ func (n *Node) createStore(ctx context.Context, identity *nodev1.Identity, reque
 	}
 	engineOptions := n.config.buildEngineOptions(n.directory)
 	engineOptions.Create = true
+	engineOptions.AllowsRuns = func() bool { return format.GetVersion(request.Topology) >= engine.RunFormatVersion }
 	tables, err := engine.Open(engineOptions)
 	if err != nil {
 		return err
