@@ -167,7 +167,8 @@ func (e *Engine) captureRuns(ctx context.Context, owner *shard) (runSet, *shardt
 // It is for a shard from before RunFormatVersion, or one that a salvage or ForbidGrowth has left without runs.
 func (e *Engine) searchMainResults(owner *shard) error {
 	set := e.getRunSet(owner)
-	if set.lacksMainResults || len(set.results) == 0 || owner.hasMainResults || e.isDamaged(owner) {
+	// LoadState reads the stored result.
+	if owner.histogram == nil || set.lacksMainResults || len(set.results) == 0 || owner.hasMainResults || e.isDamaged(owner) {
 		return nil
 	}
 	pinned, err := e.pinTables(&pebble.IterOptions{LowerBound: owner.span.Start, UpperBound: getRunsStart(owner.span)})
