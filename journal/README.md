@@ -93,7 +93,9 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | storage | [Log store: recovery, truncation and moving entries aside](log-recovery.md) | current |
 | storage | [Log store: the write path](log-write-path.md) | current |
 | storage | [The record cache](record-cache.md) | current |
+| storage | [Records that expire, stored apart](runs.md) | current |
 | storage | [Scans over hash-table memtables](scans.md) | current |
+| storage | [The zero fill of a growing log](zero-fill.md) | current |
 | testing | [Consensus as a package of its own, with a simulator](consensus-simulator.md) | current |
 | testing | [A gate that gives the same answer every time](deterministic-gate.md) | current |
 | testing | [One queue for all checks](one-queue-for-all-checks.md) | current |
@@ -122,6 +124,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | performance | [OneLog against Dragonboat and etcd](peer-comparison.md) | current |
 | performance | [Scale and zone loss on separate machines](separate-machines.md) | current |
 | performance | [Why the p99 rises after the first minutes](table-writes.md) | current |
+| performance | [Spikes of 50 to 95 ms](tail-spikes.md) | current |
 | performance | [Where the write path's CPU goes](write-path-cpu.md) | current |
 
 ## Checks
