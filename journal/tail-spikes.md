@@ -14,8 +14,8 @@ In 18 minutes of `payments` at 250,000 writes/s on 45 nodes, about one second in
 One copyset ran its share of that load for 20 minutes at `5a1ddf9`, with the settings of those nodes, on a machine that other work shared. Its metrics were read every 5 s.
 In 34 of those intervals, at least four sampled writes took over 30 ms.
 
-- In every one the time was in the commit, and a log sync took over 30 ms too, nearly always on most nodes at once. No sampled write spent that long in a queue or a table read.
-- The intervals wrote no more tables than others. Two had no compaction or rewrite at all.
+- In every one most of those writes waited for their commit, and a log sync took over 30 ms too, nearly always on most nodes at once. No sampled write spent that long in a queue or a table read.
+- The intervals wrote no more tables than others. Three had no compaction or rewrite at all.
 - The garbage collector is not the cause. The leader collected every 4 s for about 15 ms, and the generator every 23 s for 4 ms.
 
 So the device stalls. A probe wrote 4 KiB synchronously every 4 ms, and read the device's counters around each write of over 30 ms.
@@ -31,7 +31,7 @@ This virtual disk serves one queue at about 2 GB/s, so **any burst of 100 MB is 
 ## The engine's own bursts
 
 A second run of 20 minutes, on three nodes, listed the table directories four times per second. The [pool](table-writes.md#reuse-without-a-new-format) took nearly every obsolete file
-for 19 minutes, and grew to over 300 MB per node, because a flush's table cannot take a longer file. Then one node, still under load, removed 340 MB within two seconds: its pool counts
+for 19 minutes, and grew to over 300 MB per node, because a flush's table cannot take a longer file. Then one node, still under load, removed 340 MB within two seconds, presumably because a pool counts
 as idle after 4 s without a new table, flushes are 2 s apart, and a congestion delays them further. Each of 45 nodes can do that.
 In the first run the pool reached its limit after 12 minutes. From then on it refused the short files that flushes could have reused, and kept the long ones.
 

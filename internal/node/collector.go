@@ -43,7 +43,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 		tables := s.engine.GetStats()
 		sink.sendGauge("table_obsolete_bytes", "Size of the replaced tables that exports, snapshots and scans keep on the disk.", tables.ObsoleteBytes)
 		sink.sendGauge("run_filter_bytes", "Memory of the filters of the records that expire.", tables.RunFilterBytes)
-		sink.sendGauge("run_filter_needed_bytes", "Memory that those filters need. They get up to a quarter of the memory budget.", tables.WideRunFilterBytes)
+		sink.sendGauge("run_filter_needed_bytes", "Memory that those filters need. They get up to a third of the memory budget.", tables.WideRunFilterBytes)
 	}
 	sink.sendCounters(status.Counters)
 	sink.sendLoad(status.Load)
