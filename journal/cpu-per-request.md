@@ -59,3 +59,40 @@ The shared loops favor a process with many clients, such as the generator. A pro
 read per response, but has too few sockets for pacing. A callback that blocks, which was never allowed, now delays other connections too.
 
 A new node also spends 7 to 10 µs per write on page faults, until its heap has reached the memory budget after about 20 s.
+
+## The collapse
+
+Single runs of `services` on 45 nodes and a host with 32 AMD EPYC vCPUs, with 250,000 writes/s offered unless stated. They did not alternate, and each
+version also has unrelated changes. It has four causes.
+
+1. **The client's sweeps.** Each of 300 clients visited every unanswered call every 20 ms, so their cost was the rate times the latency. In a collapse that was
+   27 to 36% of a generator that then took 10 cores. A sweep now [leaves out quiet shards](../internal/router/sweep.go), and the share was 14% at a p50 of 200 ms.
+2. **The disk.** In every run that wrote about 12 GB, it fell from 600-800 MB/s at 0.3 ms to about 400 MB/s at 10 to 40 ms, for 10 s or more. The load needs
+   780 MB/s, of which 570 are the log's payload. The cause is outside the virtual machine, and was not identified.
+3. **New heaps.** In the first run on a new machine, populating them was 44% of the followers and 16% of the leaders, or 4.5 cores, at the sixth second.
+4. **Leader changes.** Once the disk was slow, there were 116 to 1,375 transfers and 59 to 530 elections in 8 to 10 s, in five of six runs with 250,000 offered. The run at 180,000 had none.
+
+| Version | Before the disk slowed | Afterwards, thousands of writes/s | Client µs per request |
+|---|---|---|---|
+| `5a1ddf9` | A p99 of 0.6 to 2 s | 150 | 31 |
+| Event loops, pacing, prefetches and the small client | A p99 of 0.2 to 1.1 s | 59 and 91 | 66 and 43 |
+| With quiet shards and huge pages in the generator, on a new machine | 160,000-220,000 at a p50 of 70-330 ms | The run ended before | 17.2 |
+| The same with `GOGC=100` | 160,000-230,000 at 90-370 ms, with 3 cores stolen | 115 | 30 |
+| The same without the low priority of flushes | 200,000-260,000 at 43-56 ms | 54 | 48 |
+| Both, and `--cpus 4` | 200,000-240,000 at 40-150 ms | 151 | 29 |
+| The defaults at 180,000 writes/s | All, at a p50 of 10-15 ms and a p99 of 36-79 | 154 | 33 |
+
+So the host still lacks CPU at 250,000, and about 180,000 is its limit.
+
+| Further change, in the model | By itself | Decision |
+|---|---|---|
+| Huge pages for a generator with many clients, at 1,500 shards | Client's samples 23.9 → 20.7, in a pair whose clusters were unstable | Taken |
+| Flushes at the normal priority, and so without a thread for each table | Followers' flush 10.3 → 7.5, and their scheduler 2.9 → 1.8 | **Open.** It gave the best row above, but the low priority once lowered the p99 of `payments` from 12.2 to 9.6 ms |
+
+With one client at 1,000 writes/s, the event loops left the p50 at 1.3 ms, and lowered the generator from 176 to 109 µs per request.
+
+## What remains
+
+The model's leader has 42 µs per write: 10 in socket calls, 6 to decode and admit, 7 to evaluate, 4 to commit, 3 in waits, and the rest in parts below 2.
+Its followers have 16 in their workers, 3 to 10 in flushes and 4 in the runtime and samplers. That is about 70 against the floor's 42, and the target of 45 is missed.
+One copyset with TLS held 111,000 writes/s at a p99 of 22 ms and 160 µs per write. In the profiled run all five nodes led shards, so the clients used 10,000 connections.
