@@ -43,6 +43,13 @@ and each late dial caused a dial to the next replica.
 
 When the leaders returned to the restarted node, its 2,000 handshakes delayed writes by up to 1.2 s. Clients could connect before that transfer, if a node announced it.
 
+A run with 9,000 TLS clients before these changes took 43 s, and was not repeated.
+
+## Elections with large values
+
+The ticker that sends heartbeats waited up to 188 ms for the mutex of a socket whose writer had been preempted, and was itself preempted while it flushed that socket. It now takes neither. Before that change,
+2 of 8 runs of the script had 3 and 6 elections, and 1 of 3 runs of `9b471f3` had 88. One of those runs logged no silent peer, so there is another cause, and the issue stays open.
+
 ## Rejected
 
 | Option | Why |
