@@ -38,6 +38,8 @@ export class Shard {
   readonly probeTimes = { read: 0, write: 0 };
   /** The connection to another replica, which pushes the leader's successor. */
   standby: Connection | undefined;
+  /** A lost standby is replaced at this random time, so that not all clients dial at once, or after silence. */
+  standbyTime = 0;
   nextSequence = 1;
   firstUnanswered = 1;
   readonly #returnedSequences = new Set<number>();

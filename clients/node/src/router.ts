@@ -147,7 +147,9 @@ export class Router implements Listener {
     }
     call.requestId = ++this.#lastRequestId;
     connection.addCall(call);
-    if (!shard.standby || shard.standby.node.connection !== shard.standby || shard.standby.node.id === shard.leaderId) {
+    if (shard.standby && (shard.standby.node.connection !== shard.standby || shard.standby.node.id === shard.leaderId)) {
+      [shard.standby, shard.standbyTime] = [undefined, now + Math.random() * STANDBY_REDIAL_DELAY_MS];
+    } else if (!shard.standby && now >= shard.standbyTime) {
       this.#connectStandby(shard, now);
     }
   }

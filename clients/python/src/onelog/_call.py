@@ -36,6 +36,8 @@ class Shard:
         self.is_leaderless, self.probe_times = False, [0.0, 0.0]
         # The connection to another replica, which pushes the leader's successor.
         self.standby: "Connection | None" = None
+        # A lost standby is replaced at this random time, so that not all clients dial at once, or after silence.
+        self.standby_time = 0.0
         self.next_sequence = self.first_unanswered = 1
         self._returned_sequences: set[int] = set()
 

@@ -136,7 +136,9 @@ class Router:
         call.request_id = next(self._request_ids)
         connection.add_call(call)
         standby = shard.standby
-        if not standby or standby.node.connection is not standby or standby.node.id == shard.leader_id:
+        if standby and (standby.node.connection is not standby or standby.node.id == shard.leader_id):
+            shard.standby, shard.standby_time = None, now + random.uniform(0, _STANDBY_REDIAL_DELAY)
+        elif not standby and now >= shard.standby_time:
             self._connect_standby(shard, now)
 
     def _connect_standby(self, shard: Shard, now: float) -> Connection | None:

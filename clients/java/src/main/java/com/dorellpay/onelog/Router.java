@@ -215,7 +215,10 @@ final class Router {
     }
     call.request.setId(++lastRequestId);
     connection.addCall(call);
-    if (shard.standby == null || shard.standby.node.connection != shard.standby || shard.standby.node.id == shard.leaderId) {
+    if (shard.standby != null && (shard.standby.node.connection != shard.standby || shard.standby.node.id == shard.leaderId)) {
+      shard.standby = null;
+      shard.standbyTime = now + ThreadLocalRandom.current().nextInt(STANDBY_REDIAL_DELAY_MS);
+    } else if (shard.standby == null && now >= shard.standbyTime) {
       connectStandby(shard, now);
     }
   }

@@ -22,6 +22,8 @@ final class Shard {
   final long[] probeTimes = new long[2];
   /** Null, or the connection to another replica, which pushes the leader's successor. */
   Connection standby;
+  /** A lost standby is replaced at this random time, so that not all clients dial at once, or after silence. */
+  long standbyTime;
   long nextSequence = 1;
   long firstUnanswered = 1;
   private final Set<Long> returnedSequences = new HashSet<>();
