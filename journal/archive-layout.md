@@ -58,6 +58,9 @@ end of the object, and ends a listing without an error when its context ends. Bo
 - That the first segment of a snapshot can be read when its stream begins. The node may have captured it before.
 - That a hung node is no worse than a killed one. Under SIGSTOP, restore points stopped for 10 to 13 s: readers waited 8 s for the publisher of cuts, and each
   survey 3 s for the node. With heartbeats and short first surveys, the age reached at most 3.0 s in 72 simulated hangs.
+- That nodes may restore at their own pace without further change. With 3,000 shards, the leaders on two nodes offered snapshots to the third, which read and
+  refused each in the slots that its restore needed. It had 412 replicas after 8 minutes. A node now refuses such an offer before it takes a slot. Offering none
+  while `MayBeRestoring` holds was wrong, because that can outlast the restore.
 - That SeaweedFS answers concurrent conditional writes at once. Eight writers of one name took over 20 s, because its lock polls.
 
 ## Figures

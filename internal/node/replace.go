@@ -131,7 +131,7 @@ func (w *worker) decideSnapshot(target *nodev1.SnapshotTarget, state *nodev1.App
 		}
 	case !members[index].Learner:
 		// A voter that is missing may have voted and acknowledged entries, so it must not return empty.
-		return nil, fmt.Errorf("%w: replica %d of shard %d is a voter, but this store does not have it", consensus.ErrRefused, target.ReplicaId, shard)
+		return nil, newMissingVoterError(target)
 	}
 	state.ReplicaId = target.ReplicaId
 	return state, nil

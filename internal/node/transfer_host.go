@@ -48,6 +48,23 @@ func (h transferHost) ReadAppliedEntries(shard uint32, low, high uint64) ([]*raf
 	return h.readAppliedEntries(shard, low, high)
 }
 
+// CheckTarget knows the voters without a snapshot only in the topology of a restore, where they have the first IDs.
+func (h transferHost) CheckTarget(ctx context.Context, target *nodev1.SnapshotTarget) error {
+	w := h.getWorker(target.ShardId)
+	_, err := callWorker(ctx, w, func() (struct{}, error) {
+		isRestoredVoter := target.ReplicaId <= uint64(h.node.LoadTopology().ReplicaCount) && w.MayBeRestoring()
+		if isRestoredVoter && !target.Bootstrap && target.ReplicaId > w.getHighestReplicaID(target.ShardId) {
+			return struct{}{}, newMissingVoterError(target)
+		}
+		return struct{}{}, nil
+	})
+	return err
+}
+
+func newMissingVoterError(target *nodev1.SnapshotTarget) error {
+	return fmt.Errorf("%w: replica %d of shard %d is a voter, but this store does not have it", consensus.ErrRefused, target.ReplicaId, target.ShardId)
+}
+
 func (h transferHost) LimitSnapshotSize(ctx context.Context, shard uint32, installer *engine.Installer) error {
 	return h.limitSnapshotSize(ctx, shard, installer)
 }

@@ -65,6 +65,11 @@ var archiveMutations = []mutation{
 		tests:        []testName{{"internal/testkit/sim", "TestWriteSnapshot_RefusesEveryLocationButAnArchiveOfItsClusterBelowItsSetting"}},
 	},
 	{
+		name:         "restoring_node_reads_offered_snapshots",
+		replacements: []replacement{{"internal/node/transfer_host.go", "if isRestoredVoter && ", "if isRestoredVoter && false && "}},
+		tests:        []testName{{"internal/testkit/sim", "TestRestore_OfANodeThatIsBehindReadsNoOfferedSnapshot"}},
+	},
+	{
 		name:         "split_keeps_timer_prefix",
 		replacements: []replacement{{"internal/kv/split.go", "if len(state.TimerPrefix) > 0 {", "if false {"}},
 		tests:        splitRecordsTest,

@@ -109,6 +109,9 @@ func (s *Service) runInReceiveSlot(ctx context.Context, target *nodev1.SnapshotT
 		return fmt.Errorf("%w: the snapshot is for shard %d of store %016x in cluster %016x, but this is store %016x in cluster %016x",
 			consensus.ErrRefused, target.GetShardId(), target.GetStoreId(), target.GetClusterId(), s.config.Identity.StoreId, s.config.Identity.ClusterId)
 	}
+	if err := s.config.Host.CheckTarget(ctx, target); err != nil {
+		return err
+	}
 	if err := s.receiveSlots.Acquire(ctx, 1); err != nil {
 		return err
 	}

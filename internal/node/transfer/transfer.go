@@ -57,6 +57,8 @@ type Host interface {
 	CallForCapture(shard uint32, action func(*Replica) error) error
 	// ReadAppliedEntries reads the start of [low, high).
 	ReadAppliedEntries(shard uint32, low, high uint64) ([]*raftpb.Entry, error)
+	// CheckTarget refuses a snapshot that InstallSnapshot would, so that it takes no slot from a restore.
+	CheckTarget(ctx context.Context, target *nodev1.SnapshotTarget) error
 	// LimitSnapshotSize refuses a snapshot for which there is no space, or lets installer do so.
 	LimitSnapshotSize(ctx context.Context, shard uint32, installer *engine.Installer) error
 	// InstallSnapshot replaces the replica with state and the records of installer, if it needs them. advance may be nil.

@@ -194,7 +194,11 @@ func (o sendObserver) SendMsg(request any) error {
 }
 
 func (s *simulation) requireObservedClient(beforeSend func(address string, request any)) *cluster.Client {
-	return s.requireAdminClient(func(address string) (*grpc.ClientConn, error) {
+	return s.requireAdminClient(s.newObservedDialer(beforeSend))
+}
+
+func (s *simulation) newObservedDialer(beforeSend func(address string, request any)) cluster.DialFunc {
+	return func(address string) (*grpc.ClientConn, error) {
 		return grpc.NewClient("passthrough:///"+address,
 			grpc.WithContextDialer(s.adminDialer.Network.Dial), grpc.WithTransportCredentials(insecure.NewCredentials()),
 			grpc.WithStreamInterceptor(func(ctx context.Context, desc *grpc.StreamDesc, c *grpc.ClientConn, method string, open grpc.Streamer,
@@ -203,7 +207,7 @@ func (s *simulation) requireObservedClient(beforeSend func(address string, reque
 				stream, err := open(ctx, desc, c, method, options...)
 				return sendObserver{stream, func(request any) { beforeSend(address, request) }}, err
 			}))
-	})
+	}
 }
 
 // requireSnapshotCounter returns a client, and the number of snapshots that it has requested of testedShard.

@@ -197,3 +197,27 @@ func TestRestore_ByTheNodesFindsEachDamagedObjectBeforeItChangesANode(t *testing
 		s.startWorkload()
 	})
 }
+
+func TestRestore_OfANodeThatIsBehindReadsNoOfferedSnapshot(t *testing.T) {
+	t.Parallel()
+	options := newOptions()
+	options.nodeCount, options.replicaCount, options.shardCount = 3, 3, 12
+	directory := options.shareArchive()
+	runBubble(t, options, func(s *simulation) {
+		_, err := backup.Create(s.newAdminContext(), clustertest.StartSimulatedNode(s.t, 2).Admin, directory, nil)
+		require.NoError(s.t, err)
+		s.startNodes()
+		// The other nodes elect leaders while the last one waits for its request.
+		dial := s.newObservedDialer(func(address string, request any) {
+			if _, isRestore := request.(*nodev1.RestoreReplicasRequest); isRestore && address == s.nodes[2].getClientAddress() {
+				time.Sleep(10 * time.Second)
+			}
+		})
+		_, err = backup.Restore(s.newAdminContext(), directory, backup.RestoreOptions{Cluster: s.newInitOptions(dial)})
+		require.NoError(s.t, err)
+		require.Contains(s.t, s.log.getText(), "is a voter, but this store does not have it")
+		require.NotRegexp(s.t, `pull from node \d+: refused: replica \d+ of shard \d+ is a voter`, s.log.getText())
+		s.waitUntilHealthy()
+		s.startWorkload()
+	})
+}
