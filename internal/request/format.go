@@ -18,7 +18,9 @@ func CheckFormatVersion(request *onelogv1.Request, formatVersion uint32) *onelog
 }
 
 func findStatementFeature(request *onelogv1.Request) string {
-	if IsRanged(request.Scan) {
+	if request.Step != nil {
+		return "a step of a transaction"
+	} else if IsRanged(request.Scan) {
 		return "a scan with reverse or end_before"
 	}
 	for index, operation := range request.Operations {

@@ -113,7 +113,7 @@ func (c *Coordinator) handleVote(t *Transaction, p *part, attemptID uint64, vote
 	case isValid:
 		p.vote, t.hasNewVote = vote, true
 		c.endStep(t)
-	case requiredSize > p.maxResultSize:
+	case vote.Outcome == request.NotApplied && requiredSize > p.maxResultSize:
 		p.maxResultSize = requiredSize
 		c.requestVote(t, p)
 	case vote.Outcome == request.Unknown && vote.Error.GetCode() != onelogv1.ErrorCode_ERROR_CODE_TIMEOUT:
@@ -146,7 +146,7 @@ func newParticipantRefusal(shard uint32, failure *onelogv1.Error) *onelogv1.Resp
 	return request.NewRefusal(0, request.NewRefusalError(reason, fmt.Sprintf("shard %d has not evaluated its part: %s", shard, failure.GetMessage())))
 }
 
-// abortPart only shortens the wait for the participant's query, so it is not repeated.
+// abortPart only shortens the wait for the participant's query, so it is not repeated. The attempt must not be decided afterwards.
 func (c *Coordinator) abortPart(t *Transaction, p *part, attemptID, intentID uint64) {
 	stepType := request.Abort
 	if t.isRead {
