@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/consensus"
@@ -60,14 +61,25 @@ type pendingCall struct {
 	response *onelogv1.Response
 }
 
-// callQueue collects the calls of a worker's cycle, so that those to one node leave in one batch.
+// callIntervals are the shortest times between the batches of a class, unless the worker's machine has CPU to spare.
+// A message costs both nodes several times what a call in it does. No client waits for a commit, so that waits longer.
+var callIntervals = [request.ClassCount]time.Duration{request.ClassParticipant: 1500 * time.Microsecond, request.ClassInternal: 3 * time.Millisecond}
+
+// callBatch is the unsent calls of one class.
+type callBatch struct {
+	calls []*pendingCall
+	// sentAt is the worker.cycleTime of the previous batch.
+	sentAt time.Duration
+}
+
+// callQueue collects the calls of a worker, so that those to one node leave in one message.
 type callQueue struct {
 	budgets [request.ClassCount]callBudget
 	// silentShards have answered no call since one has timed out. Calls of request.ClassParticipant to them
 	// use silentBudget, so the transactions of a copyset without a majority take no room from others.
 	silentShards map[uint32]bool
 	silentBudget callBudget
-	unsent       []*pendingCall
+	batches      [request.ClassCount]callBatch
 	// ctx serves the calls with timeout that start before renewalTime of worker.now. A context per call would cost a timer each.
 	ctx         context.Context
 	timeout     time.Duration
@@ -82,16 +94,30 @@ func (w *worker) Call(r *shard.Shard, call *shard.Call) {
 		pending.postResponse(request.NewRefusal(call.Request.Id, failure))
 		return
 	}
-	w.calls.unsent = append(w.calls.unsent, pending)
+	batch := &w.calls.batches[call.Class]
+	batch.calls = append(batch.calls, pending)
 }
 
-func (w *worker) dispatchCalls() {
-	for _, pending := range w.calls.unsent {
-		call := pending.call
-		w.store.config.SendCall(w.getCallContext(call.Timeout), call.Class, pending.target, call.Request, pending.postResponse)
+// dispatchCalls sends the batches that are due, and returns the time until the next one is.
+func (w *worker) dispatchCalls() (timeout time.Duration) {
+	timeout = math.MaxInt64
+	for class := range w.calls.batches {
+		batch := &w.calls.batches[class]
+		if len(batch.calls) == 0 {
+			continue
+		}
+		if delay := batch.sentAt + callIntervals[class] - w.cycleTime; delay > 0 && !w.IsLightlyLoaded() {
+			timeout = min(timeout, delay)
+			continue
+		}
+		for _, pending := range batch.calls {
+			call := pending.call
+			w.store.config.SendCall(w.getCallContext(call.Timeout), call.Class, pending.target, call.Request, pending.postResponse)
+		}
+		clear(batch.calls)
+		batch.calls, batch.sentAt = batch.calls[:0], w.cycleTime
 	}
-	clear(w.calls.unsent)
-	w.calls.unsent = w.calls.unsent[:0]
+	return timeout
 }
 
 // getCallContext returns a context that ends after timeout, or up to 1/sharedTimeoutDivisor of that later.

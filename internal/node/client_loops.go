@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/eventloop"
+	"github.com/dorellpay/onelog/internal/request"
 )
 
 const (
@@ -28,8 +29,9 @@ func (s *store) startClientLoops() {
 
 // selectLoop lets a single worker serve the first clients itself, which saves two handoffs. Among
 // several, most requests change threads anyway, and one busy connection would starve its worker's shards.
-func (s *store) selectLoop() *eventloop.Loop {
-	if loop := s.workers[0].loop; len(s.workers) == 1 && loop.GetSocketCount() < maxWorkerSocketCount {
+// Calls between shards arrive in batches, so their handoffs cost less than their sockets would cost the worker.
+func (s *store) selectLoop(class request.Class) *eventloop.Loop {
+	if loop := s.workers[0].loop; len(s.workers) == 1 && class == request.ClassClient && loop.GetSocketCount() < maxWorkerSocketCount {
 		return loop
 	}
 	return slices.MinFunc(s.clientLoops, func(a, b *eventloop.Loop) int { return cmp.Compare(a.GetSocketCount(), b.GetSocketCount()) })

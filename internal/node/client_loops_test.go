@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/eventloop"
+	"github.com/dorellpay/onelog/internal/request"
 )
 
 func TestSelectLoop_KeepsManyClientsOffTheWorkers(t *testing.T) {
@@ -22,7 +23,7 @@ func TestSelectLoop_KeepsManyClientsOffTheWorkers(t *testing.T) {
 		}
 		for range expectedWorkerSocketCount + 10*len(s.clientLoops) {
 			connection, _ := net.Pipe()
-			_, err := s.selectLoop().Attach(connection)
+			_, err := s.selectLoop(request.ClassClient).Attach(connection)
 			require.NoError(t, err)
 		}
 		require.Equal(t, expectedWorkerSocketCount, s.workers[0].loop.GetSocketCount())

@@ -23,6 +23,7 @@ import (
 	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/leaders"
 	"github.com/dorellpay/onelog/internal/node/datadir"
+	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -289,12 +290,12 @@ func (n *Node) IsMetadataLeader() bool {
 
 // SelectLoop returns the loop for a new client connection, or nil while the store is closed.
 // The loop and its connections end with the store.
-func (n *Node) SelectLoop() *eventloop.Loop {
+func (n *Node) SelectLoop(class request.Class) *eventloop.Loop {
 	s := n.phase.Load().store
 	if s == nil {
 		return nil
 	}
-	return s.selectLoop()
+	return s.selectLoop(class)
 }
 
 // SetDrain names what a graceful stop calls before it ends the loops. It must precede Run.

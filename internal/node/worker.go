@@ -122,8 +122,10 @@ type worker struct {
 	majorityAt int64
 	// clockReadings is constant within a cycle, so that cluster time cannot become unknown between a replica's check and its use.
 	clockReadings *clock.Readings
-	// sealTimeout is the time from the start of the cycle until a stream's batch is due.
+	// sealTimeout is the time from the start of the cycle until a batch of a stream, or of calls, is due.
 	sealTimeout time.Duration
+	// cycleTime is the start of the cycle, since that of the worker.
+	cycleTime time.Duration
 	// hadInput is set if anything happened since the last tick.
 	hadInput bool
 }
@@ -209,6 +211,7 @@ func (w *worker) run() {
 		if w.now, now = w.store.transport.GetElapsedMilli(), time.Since(startTime); now-previous > maxCycleGap {
 			w.checkFenceAfterPause()
 		}
+		w.cycleTime = now
 		w.streams.SetTime(now)
 		w.handleInput(input)
 		if now >= tickTime {
@@ -379,9 +382,9 @@ func (w *worker) produceOutput() {
 	clear(w.dirty)
 	w.dirty = w.dirty[:0]
 
-	w.dispatchCalls()
+	callTimeout := w.dispatchCalls()
 	w.startLoad()
-	w.sealTimeout = w.streams.SealBatches()
+	w.sealTimeout = min(w.streams.SealBatches(), callTimeout)
 	for _, destination := range w.unsent {
 		destination.flushMessages()
 	}
@@ -427,6 +430,9 @@ func (w *worker) deliverReplies() {
 		finished.task.ReleaseMemory()
 	}
 	w.health.ServedCount.Add(servedCount)
+	if callCount := len(w.replies) - released[request.ClassClient].count; callCount > 0 {
+		w.health.CallCount.Add(uint64(callCount))
+	}
 	w.mutex.Lock()
 	for class, load := range released {
 		w.admitted[class].addTasks(-load.count, -load.size)

@@ -33,13 +33,13 @@ func (echoNode) Submit(calls []node.Call) {
 		call.Sink.Reply(&onelogv1.Response{Id: call.Request.Id, Outcome: request.Applied, Results: []*onelogv1.Result{{Version: 1 << 20, Counter: 1000}}})
 	}
 }
-func (n echoNode) LoadTopology() *nodev1.Topology    { return n.topology }
-func (echoNode) HasClusterTime() bool                { return true }
-func (echoNode) GetClusterTime() uint64              { return uint64(time.Now().UnixMilli()) }
-func (n echoNode) SelectLoop() *eventloop.Loop       { return n.loop }
-func (echoNode) IsReady() bool                       { return true }
-func (echoNode) IsLagging() bool                     { return false }
-func (echoNode) CountRefusal(onelogv1.RefusalReason) {}
+func (n echoNode) LoadTopology() *nodev1.Topology           { return n.topology }
+func (echoNode) HasClusterTime() bool                       { return true }
+func (echoNode) GetClusterTime() uint64                     { return uint64(time.Now().UnixMilli()) }
+func (n echoNode) SelectLoop(request.Class) *eventloop.Loop { return n.loop }
+func (echoNode) IsReady() bool                              { return true }
+func (echoNode) IsLagging() bool                            { return false }
+func (echoNode) CountRefusal(onelogv1.RefusalReason)        {}
 
 // BenchmarkSubmit sends increments over TCP. With -cpu 1, ns/op is the CPU time
 // of client and server together.

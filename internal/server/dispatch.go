@@ -89,7 +89,7 @@ func (s *Server) serveFramed(secured net.Conn, principal *security.Principal, pr
 			return err
 		}
 	}
-	loop := s.config.Node.SelectLoop()
+	loop := s.config.Node.SelectLoop(preamble.Class)
 	if loop == nil || !s.addFramedConnection() {
 		return errNotServing
 	}

@@ -40,7 +40,7 @@ type Node interface {
 	HasClusterTime() bool
 	IsReady() bool
 	IsLagging() bool
-	SelectLoop() *eventloop.Loop
+	SelectLoop(class request.Class) *eventloop.Loop
 	CountRefusal(reason onelogv1.RefusalReason)
 }
 

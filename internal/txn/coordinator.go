@@ -135,13 +135,13 @@ func isValidVote(vote *onelogv1.Response, operationCount int) bool {
 	return request.IsStorable(vote) && int(vote.FailedIndex) < operationCount
 }
 
-// newParticipantRefusal hides the other shard's reason, which a client would take for the state of the home.
-// It keeps those that last, after which a client repeats a request only a few times.
+// newParticipantRefusal hides a reason that a client would take for the state of the home's leader or connection.
+// It keeps those of overload, after which a client repeats a request only a few times.
 func newParticipantRefusal(shard uint32, failure *onelogv1.Error) *onelogv1.Response {
-	reason := request.ReasonParticipantFailed
-	switch failure.GetReason() {
-	case request.ReasonDiskFull, request.ReasonShardLimit, request.ReasonKeyLocked:
-		reason = failure.Reason
+	reason := failure.GetReason()
+	isOverload := request.GetReasonCode(reason) == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED && reason != request.ReasonAbandoned
+	if !isOverload && reason != request.ReasonKeyLocked {
+		reason = request.ReasonParticipantFailed
 	}
 	return request.NewRefusal(0, request.NewRefusalError(reason, fmt.Sprintf("shard %d has not evaluated its part: %s", shard, failure.GetMessage())))
 }

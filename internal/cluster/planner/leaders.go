@@ -21,6 +21,10 @@ const (
 	// A copyset is spread as soon as its leader reports saturation, unless the machines of all its other nodes are
 	// above fullMachineUtilization. Spread leaders need more CPU in total, so those would only get slower.
 	fullMachineUtilization = 0.8
+	// A copyset is bound by its calls if they exceed minCallShare of its requests, and other
+	// processes use more than minForeignUtilization of the machine of each of its nodes.
+	minCallShare          = 0.25
+	minForeignUtilization = 0.25
 	// It is concentrated once its utilizations have added up
 	// to less than fittingUtilization, or its request rate has been below fittingShare of one leader's capacity,
 	// for minConcentrationDelay. The delay doubles with each concentration that lasts less than the maximum.
@@ -83,12 +87,27 @@ func (p *Planner) trackFittingCopysets(now time.Time) {
 	for index := range p.copysets {
 		state := &p.copysets[index]
 		isBusy := slices.ContainsFunc(state.NodeIDs, func(id uint32) bool { return p.nodes[id].isServing() && p.nodes[id].load.utilization > busyUtilization })
-		if state.IsConcentrated || isAnySaturated || isBusy || !p.fitsOneNode(state.NodeIDs) {
+		if state.IsConcentrated || (isAnySaturated || isBusy || !p.fitsOneNode(state.NodeIDs)) && !p.isBoundByCalls(state.NodeIDs) {
 			state.fitsSince = time.Time{}
 		} else if state.fitsSince.IsZero() {
 			state.fitsSince = now
 		}
 	}
+}
+
+// isBoundByCalls reports whether a copyset serves many calls, on machines that it shares. Calls are batched per pair of
+// leaders, so five times the leaders cost such a host more CPU than it has, and every further node then saturates.
+func (p *Planner) isBoundByCalls(nodeIDs []uint32) bool {
+	var callRate, requestRate float64
+	for _, id := range nodeIDs {
+		if node := p.nodes[id]; node.isServing() {
+			if node.load.machineUtilization-node.load.coreUtilization <= minForeignUtilization {
+				return false
+			}
+			callRate, requestRate = callRate+node.load.callRate, requestRate+node.load.requestRate
+		}
+	}
+	return callRate > minCallShare*requestRate
 }
 
 // fitsOneNode reports whether one of the nodes could lead for all.
@@ -130,7 +149,7 @@ func (p *Planner) proposeArrangements(now time.Time) (changed []placement.Copyse
 		next.IsConcentrated = state.IsConcentrated || state.isConcentrationDue(now)
 		for _, id := range state.NodeIDs {
 			if node := p.nodes[id]; state.IsConcentrated && node.isServing() && node.load.isSaturated() &&
-				p.leadsAnyShard(id, state.ShardIDs) && p.hasSpareMachine(state.NodeIDs, id) {
+				p.leadsAnyShard(id, state.ShardIDs) && p.hasSpareMachine(state.NodeIDs, id) && !p.isBoundByCalls(state.NodeIDs) {
 				if next.IsConcentrated = false; !node.load.counters.IsReadBound {
 					newRates[id] = node.load.getCapacity()
 				}

@@ -12,7 +12,7 @@ import (
 // modelLoad is the load of a node that leads a data shard. Other nodes are idle.
 type modelLoad struct {
 	worker, readers, cores float64
-	requestRate            uint64
+	requestRate, callRate  uint64
 	isSaturated            bool
 }
 
@@ -49,6 +49,7 @@ func (m *model) runUnderLoad(planner *Planner, duration time.Duration, getLoad f
 			node.load.ReaderBusyNs += uint64(load.readers * 1e9)
 			node.load.CoreBusyNs += uint64(load.cores * 1e9)
 			node.load.RequestCount += load.requestRate
+			node.load.CallCount += load.callRate
 			if node.load.SaturationRate = 0; load.isSaturated {
 				node.load.SaturationRate = load.requestRate
 			}
@@ -229,4 +230,14 @@ func TestPlanner_SpreadsDuringMovesAndKeepsThatArrangement(t *testing.T) {
 	m.runUnderLoad(planner, time.Minute, applyToAll(modelLoad{worker: 0.5, requestRate: 30_000}))
 	require.Empty(t, m.findDifference())
 	require.Equal(t, 5, m.countLeaders())
+}
+
+func TestPlanner_ConcentratesALoadOfCallsOnlyOnSharedMachines(t *testing.T) {
+	for ownUtilization, expectedCount := range map[float64]int{0.1: 1, 0.7: 5} {
+		m, planner := newSpreadModel(t)
+		load := saturatingLoad
+		load.cores, load.callRate = ownUtilization, load.requestRate/2
+		m.runUnderLoad(planner, 30*time.Second, applyToAll(load))
+		require.Equal(t, expectedCount, m.countLeaders(), "the nodes use %v of machines that are 0.7 busy", ownUtilization)
+	}
 }

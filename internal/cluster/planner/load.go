@@ -16,7 +16,8 @@ type nodeLoad struct {
 	utilization, requestRate float64
 	readerUtilization        float64
 	// machineUtilization includes the work of other processes.
-	machineUtilization float64
+	machineUtilization, coreUtilization float64
+	callRate                            float64
 	// peakRate is the highest requestRate since the node was last saturated. It decays with peakRateHalfLife.
 	peakRate float64
 }
@@ -42,7 +43,8 @@ func (l *nodeLoad) observeCounters(counters *nodev1.Load) {
 	}
 	elapsed, requestCount := time.Duration(getIncrease(counters.ElapsedNs, previous.ElapsedNs)), getIncrease(counters.RequestCount, previous.RequestCount)
 	readerBusyNs := getIncrease(counters.ReaderBusyNs, previous.ReaderBusyNs)
-	busyNs := max(readerBusyNs, getIncrease(counters.CoreBusyNs, previous.CoreBusyNs))
+	coreBusyNs, callCount := getIncrease(counters.CoreBusyNs, previous.CoreBusyNs), getIncrease(counters.CallCount, previous.CallCount)
+	busyNs := max(readerBusyNs, coreBusyNs)
 	for index, current := range counters.WorkerBusyNs {
 		busyNs = max(busyNs, getIncrease(current, previous.WorkerBusyNs[index]))
 	}
@@ -53,6 +55,7 @@ func (l *nodeLoad) observeCounters(counters *nodev1.Load) {
 	case elapsed >= minSampleTime || elapsed > 0 && previous.SaturationRate == 0 && counters.SaturationRate > 0:
 		l.counters, l.hasSample, l.machineUtilization = counters, true, float64(machineBusyNs)/float64(elapsed)
 		l.utilization, l.requestRate = float64(busyNs)/float64(elapsed), float64(requestCount)/elapsed.Seconds()
+		l.coreUtilization, l.callRate = float64(coreBusyNs)/float64(elapsed), float64(callCount)/elapsed.Seconds()
 		l.readerUtilization = float64(readerBusyNs) / float64(elapsed)
 		l.peakRate = max(l.requestRate, l.peakRate*math.Exp2(-elapsed.Seconds()/peakRateHalfLife.Seconds()))
 		if previous.SaturationRate > 0 && !l.isSaturated() {

@@ -69,6 +69,7 @@ func (s *sampler) getLoad() *nodev1.Load {
 	for _, w := range s.Workers {
 		load.WorkerBusyNs = append(load.WorkerBusyNs, uint64(w.Loop.GetBusyTime()))
 		load.RequestCount += w.ServedCount.Load()
+		load.CallCount += w.CallCount.Load()
 	}
 	if s.GetCoreBusyTime != nil {
 		load.CoreBusyNs = uint64(s.GetCoreBusyTime())

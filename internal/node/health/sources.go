@@ -15,6 +15,8 @@ type Worker struct {
 
 	// ServedCount counts the replies without an error.
 	ServedCount atomic.Uint64
+	// CallCount counts the replies to calls of other shards.
+	CallCount atomic.Uint64
 	// HasShards is set if the topology places a shard on the worker, and KnowsLeader if any replica has a leader.
 	HasShards, KnowsLeader atomic.Bool
 	// LedDataShardCount must be current while Monitor.CannotCallPeers.

@@ -142,7 +142,7 @@ func (n *Node) IsReady() bool { return n.ClockError.Load() == 0 }
 func (n *Node) IsLagging() bool { return false }
 
 // SelectLoop implements server.Node.
-func (n *Node) SelectLoop() *eventloop.Loop { return n.loop }
+func (n *Node) SelectLoop(request.Class) *eventloop.Loop { return n.loop }
 
 // Cluster is a set of mock nodes on a simulated network. Use it in a synctest bubble.
 type Cluster struct {

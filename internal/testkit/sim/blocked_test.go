@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	"github.com/dorellpay/onelog/internal/transport"
 )
@@ -83,7 +84,7 @@ func TestBlockedClientLoop_LosesTheLeadershipsOfItsNode(t *testing.T) {
 	runScenario(t, newOptions(), func(s *simulation, leader *simNode, _ []*simNode) {
 		connection, peer := net.Pipe()
 		defer peer.Close()
-		socket, err := leader.getProcess().node.Load().SelectLoop().Attach(connection)
+		socket, err := leader.getProcess().node.Load().SelectLoop(request.ClassClient).Attach(connection)
 		require.NoError(s.t, err)
 		socket.Start(blockingHandler{4 * transport.ResponseTimeout})
 		socket.Notify()

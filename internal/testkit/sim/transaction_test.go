@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -411,7 +410,6 @@ func TestTransactions_WithACopysetWithoutAMajorityDelayNoOthers(t *testing.T) {
 	runShardPair(t, func(p *shardPair) {
 		stopProbes := p.startProbes(p.shard)
 		var group sync.WaitGroup
-		var failureCount atomic.Int64
 		for tick := range tickCount {
 			if tick == healthyTickCount {
 				p.crashNodes(simdisk.ProcessCrash, p.remoteNodes...)
@@ -421,8 +419,8 @@ func TestTransactions_WithACopysetWithoutAMajorityDelayNoOthers(t *testing.T) {
 				group.Go(func() { p.sendThroughClient(&onelogv1.Request{Operations: operations}, 3*time.Second) })
 				if index%4 == 0 {
 					group.Go(func() {
-						if p.sendThroughClient(&onelogv1.Request{Operations: operations[:1]}, normalLatencyLimit).Error != nil {
-							failureCount.Add(1)
+						if failure := p.sendThroughClient(&onelogv1.Request{Operations: operations[:1]}, normalLatencyLimit).Error; failure != nil {
+							p.reportViolation("a write of tick %d in the home has failed: %v", tick, failure)
 						}
 					})
 				}
@@ -431,6 +429,5 @@ func TestTransactions_WithACopysetWithoutAMajorityDelayNoOthers(t *testing.T) {
 		}
 		p.requireLatency(stopProbes(), normalLatencyLimit)
 		group.Wait()
-		require.Zero(p.t, failureCount.Load())
 	})
 }

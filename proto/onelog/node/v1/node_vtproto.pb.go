@@ -779,6 +779,7 @@ func (m *Load) CloneVT() *Load {
 	r.SaturationRate = m.SaturationRate
 	r.MachineBusyNs = m.MachineBusyNs
 	r.IsReadBound = m.IsReadBound
+	r.CallCount = m.CallCount
 	if rhs := m.WorkerBusyNs; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2614,6 +2615,9 @@ func (this *Load) EqualVT(that *Load) bool {
 		return false
 	}
 	if this.IsReadBound != that.IsReadBound {
+		return false
+	}
+	if this.CallCount != that.CallCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5641,6 +5645,11 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CallCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallCount))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.IsReadBound {
 		i--
 		if m.IsReadBound {
@@ -8140,6 +8149,9 @@ func (m *Load) SizeVT() (n int) {
 	}
 	if m.IsReadBound {
 		n += 2
+	}
+	if m.CallCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14673,6 +14685,25 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReadBound = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallCount", wireType)
+			}
+			m.CallCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24186,6 +24217,25 @@ func (m *Load) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsReadBound = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CallCount", wireType)
+			}
+			m.CallCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CallCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
