@@ -38,6 +38,39 @@ transfers of B and B for those of A in nearly every batch. Options, of which onl
 | Decide at once, and compute the value from commit timestamps | Needs synchronized clocks, or a further round before anything reveals the commit, and a stored result that is logged later |
 | Return a value that omits pending credits | Not serializable. The mutation `escrow_reveals_its_counter` does that, and the checker finds a cycle within seconds |
 
+## Measurements
+
+45 nodes, 1,500 shards and the generator on 32 vCPUs. Each figure is one run of 6 to 15 s, and every run verified that money is conserved.
+
+| `transfer-hot` unless stated, 1 million accounts, before pacing | Transfers/s | p99 in ms |
+|---|---|---|
+| Plain locks, 200 offered | 200 | 5 |
+| Plain locks, 256 in flight | 1,200 | 885 |
+| Plain locks, `transfer`, 1,024 in flight | 2,400 | 9,800 |
+| Escrow, the debit returns its balance, 10,000 offered | 10,000, with 6% restarts | 31 |
+| The same, 30,000 offered | 30,000, with 50% restarts | 960 |
+| Escrow with `omit_result`, 8,192 in flight | 39,000 | 1,300 |
+| The same, `transfer`, 16,384 in flight | 41,000 | 6,100 |
+
+Plain locking is commit `1937d1b3`. It was measured as the later code with escrow switched off in `newClaim`.
+
+With escrow a transfer cost 500 to 590 µs, all nodes were about equally busy, and half of the busiest one's profile was system calls. The controller had spread the
+leaders: 45 instead of 9 have 1,980 pairs instead of 72, so nearly every step was a message of its own. Four changes followed, which were measured only together, and on another host:
+
+- On shared machines, a copyset whose load is mostly calls keeps one leader.
+- On a busy machine a worker sends prepares every 1.5 ms, and commits every 3 ms.
+- The sockets of calls are not on the worker's own loop.
+- A participant's overload reaches the client as an overload. Before, clients repeated it until their timeout.
+
+`transfer` then reached 93,000 a second at 180 µs, and `transfer-hot` 54,000 to 75,000 of 100,000 offered. **The goal is missed.** The hot account's worker is the
+limit, at about 0.73 cores of CPU time: a quarter evaluates, and a sixth hands calls to the router. Its copyset also alternated between one leader and five, probably because
+the rule counted sent calls, which fall under overload. It now counts answered ones, which was not measured.
+
+The log has about 300 bytes per transfer and replica, which is 1,500 of the 2,000 that the goal allows for all writes. About 20 of the 300 repeat the attempt ID in request summaries.
+
+Not tried: one message for all steps to a node, in place of a router call and a task for each; commits and acknowledgements inside the next prepare and vote;
+and a node of its own for the hot shard while the rest of its copyset keeps one leader.
+
 ## What the tests found
 
 - The parts of a transaction of 4 MiB exceeded the worker's budget for calls together, so every attempt failed. Parts are now sent in rounds.
