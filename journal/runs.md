@@ -26,6 +26,7 @@ Real clusters of three nodes check the model where they can reach the steady sta
 | Load | Cluster: flush, compaction, expiry | Sum | Model | Sum |
 |---|---|---|---|---|
 | `payments`, 1.1 million accounts, minutes 10 to 20, `5a1ddf9` | 55, 1, 34 | 90 | 63, 0, 41 | 104 |
+| The same with this change. Its log synced 2.3 times as often, for an unknown reason, so it flushed 1.8 times as often | 58, 15, 20 | 93 | 63, 0, 30 | 93 |
 | `authorize`, TTL of 3 minutes, minutes 5 to 11, with runs | 2,230, 176, 33 | 2,439 | 2,222, 81, 58 | 2,361 |
 
 No cluster has run for a day, so the rows with 24 hours have no such check.

@@ -41,6 +41,8 @@ In the first run the pool reached its limit after 12 minutes. From then on it re
 | The pool is not idle during a congestion | Emptying it prolonged the congestion |
 | A full pool replaces its longest files with shorter ones | Reuse continues |
 
+With these changes, another run of 20 minutes removed at most 28 MB between two listings while the load ran.
+
 Pebble's `TargetByteDeletionRate` was not used. It allows a burst of one second, does not see the pool's removals, and needs a rate, which depends on the device.
 
 **These are mechanisms that can produce the spikes and the rise. It is not shown that they produced those of the 45 nodes.** The shared machine had too many stalls
