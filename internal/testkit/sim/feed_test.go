@@ -263,7 +263,11 @@ func TestFeed_OmitsTheUncommittedEntriesOfAMinority(t *testing.T) {
 		defer cancel()
 		require.NotEqual(s.t, outcomeApplied, s.clients[0].Do(ctx, newPut(key, "uncommitted")).Outcome)
 		s.crashNodes(simdisk.PowerLoss, followers[1:]...)
-		ctx, cancel = context.WithTimeout(s.ctx, 10*time.Second)
+		// The client may first wait for a connection to each of the three nodes without power.
+		ctx, cancel = context.WithTimeout(s.ctx, recoveryTimeout)
+		defer cancel()
+		require.NoError(s.t, s.readFeedUntil(ctx, replica, client.FeedOptions{}, func(*onelogv1.ChangeBatch) bool { return replica.ChangeCount > 0 }))
+		ctx, cancel = context.WithTimeout(s.ctx, 30*time.Second)
 		defer cancel()
 		require.ErrorIs(s.t, s.readFeedUntil(ctx, replica, client.FeedOptions{}, hasCut), context.DeadlineExceeded)
 		require.Equal(s.t, "committed", replica.GetLastingRecords()[string(key)])
