@@ -92,6 +92,8 @@ type Reader struct {
 	// hasChanged wakes Read. staleShards asks for a newer topology.
 	hasChanged  chan struct{}
 	staleShards chan uint32
+	// retainsNewShard wakes renewRetention.
+	retainsNewShard chan struct{}
 
 	mutex  sync.Mutex
 	shards map[uint32]*followedShard
@@ -110,7 +112,8 @@ type Reader struct {
 func Open(ctx context.Context, client *cluster.Client, options Options) *Reader {
 	r := &Reader{
 		client: client, options: options, hasChanged: make(chan struct{}, 1), staleShards: make(chan uint32, 1),
-		shards: map[uint32]*followedShard{}, sources: map[uint32]*source{}, retainedIndexes: map[uint32]uint64{},
+		retainsNewShard: make(chan struct{}, 1),
+		shards:          map[uint32]*followedShard{}, sources: map[uint32]*source{}, retainedIndexes: map[uint32]uint64{},
 	}
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	for _, position := range options.Positions {
@@ -139,7 +142,8 @@ func (r *Reader) AddShard(position *nodev1.CutPosition) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	shard := &followedShard{id: position.ShardId, historyNumber: position.HistoryNumber, index: position.Index, term: position.Term}
-	r.shards[shard.id], r.retainedIndexes[shard.id] = shard, shard.index
+	r.shards[shard.id] = shard
+	r.setRetainedIndex(position)
 	r.chooseSource(shard)
 	r.signalChange()
 }

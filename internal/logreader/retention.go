@@ -7,11 +7,12 @@ import (
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/wakeup"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// retentionInterval separates two calls of RetainLog to a node, and is their timeout.
-const retentionInterval = 2 * time.Second
+// retentionInterval separates two calls of RetainLog to a node, and is their timeout. A new shard waits only for minRetentionInterval.
+const retentionInterval, minRetentionInterval = 2 * time.Second, 100 * time.Millisecond
 
 // ReleaseEntries lets the nodes truncate their logs up to positions, from which a restart of the caller would continue.
 // It also applies to a shard that AddShard has yet to add. Nil elements are skipped.
@@ -20,9 +21,16 @@ func (r *Reader) ReleaseEntries(positions []*nodev1.CutPosition) {
 	defer r.mutex.Unlock()
 	for _, position := range positions {
 		if position != nil {
-			r.retainedIndexes[position.ShardId] = position.Index
+			r.setRetainedIndex(position)
 		}
 	}
+}
+
+func (r *Reader) setRetainedIndex(position *nodev1.CutPosition) {
+	if _, isRetained := r.retainedIndexes[position.ShardId]; !isRetained {
+		wakeup.Signal(r.retainsNewShard)
+	}
+	r.retainedIndexes[position.ShardId] = position.Index
 }
 
 // EndRetention follows Close, and lets the nodes truncate all entries at once.
@@ -37,9 +45,17 @@ func (r *Reader) EndRetention(ctx context.Context) {
 // renewRetention addresses every replica, because any may become the source. A failure only risks ErrTruncated.
 func (r *Reader) renewRetention(ctx context.Context) {
 	for {
-		startTime, topology := time.Now(), r.client.GetTopology()
-		r.sendRetention(ctx, topology, r.groupRetainedIndexes(topology))
-		if clock.Sleep(ctx, time.Until(startTime.Add(retentionInterval))) != nil || ctx.Err() != nil {
+		// A hung node must not delay the next call to the others.
+		topology := r.client.GetTopology()
+		indexesByNode := r.groupRetainedIndexes(topology)
+		r.group.Go(func() { r.sendRetention(ctx, topology, indexesByNode) })
+		if clock.Sleep(ctx, minRetentionInterval) != nil {
+			return
+		}
+		select {
+		case <-r.retainsNewShard:
+		case <-time.After(retentionInterval):
+		case <-ctx.Done():
 			return
 		}
 	}

@@ -296,7 +296,11 @@ func TestFeed_ContinuesAfterADowntimeThatOnlyTheRetentionBudgetCovers(t *testing
 		// Until then, the logs grow for the followers that the start has delayed.
 		time.Sleep(10 * time.Second)
 		replica := feedtest.NewReplica()
-		require.NoError(s.t, s.readFeedUntil(s.ctx, replica, client.FeedOptions{}, func(batch *onelogv1.ChangeBatch) bool { return len(batch.ChangeSets) > 0 }))
+		// The shards of a snapshot are retained well before the first periodic renewal.
+		endTime := time.Now().Add(time.Second)
+		require.NoError(s.t, s.readFeedUntil(s.ctx, replica, client.FeedOptions{FromSnapshot: true}, func(*onelogv1.ChangeBatch) bool {
+			return time.Now().After(endTime)
+		}))
 		time.Sleep(time.Second)
 		for range 600 {
 			s.applyRequest(newPut(s.getKey(testedShard, "large"), strings.Repeat("x", 8<<10)))
