@@ -74,6 +74,8 @@ and a node of its own for the hot shard while the rest of its copyset keeps one 
 ## What the tests found
 
 - The parts of a transaction of 4 MiB exceeded the worker's budget for calls together, so every attempt failed. Parts are now sent in rounds.
+- In 3 of about 310 schedules, the test of a copyset without a majority saw other writes refused for backlog, 2 s into the outage. Transactions for a shard
+  that is known to be silent now leave admission control at once, and 435 schedules pass.
 - The first scripts missed a commit that is sent before its decision has committed, and a floor that is not logged. The mutations showed both gaps.
 
 ## Wrong guesses

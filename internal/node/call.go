@@ -221,3 +221,6 @@ func (n *Node) ExecuteCall(ctx context.Context, source uint32, call shard.Call) 
 
 // CountAbort implements shard.Host.
 func (w *worker) CountAbort() { w.store.node.metrics.abortCount.Add(1) }
+
+// IsShardSilent implements shard.Host.
+func (w *worker) IsShardSilent(shard uint32) bool { return w.calls.silentShards[shard] }

@@ -58,7 +58,7 @@ type Task struct {
 	// term is the term of leadership in which a read began, or 0 if it needs no confirmation.
 	term       uint64
 	fetchCount int
-	// waitTickCount belongs to reportLongWait.
+	// waitTickCount belongs to addWaitTicks.
 	waitTickCount uint8
 	// A scan reads a view at viewTime, and must not show what expires by scanTime.
 	viewTime   *shardtime.Time

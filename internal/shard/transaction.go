@@ -9,6 +9,9 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
+// longWaitTicks are at least one whole tick interval.
+const longWaitTicks = 2
+
 // WaitObserver is a Sink that counts its tasks as load.
 type WaitObserver interface {
 	// ObserveLongWait precedes Reply at most once, on the same goroutine. The task waits for
@@ -101,6 +104,9 @@ func (s *Shard) beginAttempt(task *Task) {
 			t.Owner, t.Priority = task, lock.NewPriority(s.host.GetClusterTime())
 		}
 		task.fetchCount = 0
+		if t.HasPartIn(s.host.IsShardSilent) {
+			task.addWaitTicks(longWaitTicks)
+		}
 		l.coordinator.BeginAttempt(t)
 	}
 }
@@ -113,9 +119,12 @@ func (s *Shard) hasWaitedTooLong(task *Task) bool {
 	return s.host.GetElapsedMilli()-task.ArrivedAt > limitMs
 }
 
-// reportLongWait tells the sink of a task that waits for a lock or for another shard, if it has done so for a tick.
-func (t *Task) reportLongWait() {
-	if t.waitTickCount = min(t.waitTickCount+1, 3); t.waitTickCount == 2 {
+// addWaitTicks takes a task that waits for a lock or for another shard, and tells its sink once that wait is long.
+func (t *Task) addWaitTicks(tickCount uint8) {
+	if t.waitTickCount >= longWaitTicks {
+		return
+	}
+	if t.waitTickCount += tickCount; t.waitTickCount >= longWaitTicks {
 		if observer, ok := t.Sink.(WaitObserver); ok {
 			observer.ObserveLongWait()
 		}
@@ -196,7 +205,7 @@ func (s *Shard) tickTransactions() (isBusy bool) {
 	now, locks := s.host.GetElapsedMilli(), l.participant.Locks
 	for _, waiter := range locks.TakeParked(func(waiter *lock.Waiter) bool {
 		task := waiter.Owner.(*Task)
-		task.reportLongWait()
+		task.addWaitTicks(1)
 		return task.hasCallerLeft(now) || s.hasWaitedTooLong(task)
 	}) {
 		if task := waiter.Owner.(*Task); task.hasCallerLeft(now) {
@@ -208,7 +217,7 @@ func (s *Shard) tickTransactions() (isBusy bool) {
 	}
 	for t := range l.coordinator.ListAttempts() {
 		if !t.HasVotes() {
-			t.Owner.(*Task).reportLongWait()
+			t.Owner.(*Task).addWaitTicks(1)
 		}
 		isBusy = true
 	}
