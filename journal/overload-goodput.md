@@ -5,8 +5,8 @@ status: current
 ---
 # Goodput and latency under overload, after the first controller
 
-This continues [the node's controller](node-admission.md). "Model" is that of `internal/admission/controller_test.go`, at three times the capacity. **No run with real
-processes had a quiet host,** so the constants come from the model, and the target of 90% and 100 ms is not shown. `bench/overload.sh` repeats the measurement.
+This continues [the node's controller](node-admission.md). "Model" is that of `internal/admission/controller_test.go`, at three times the capacity. The constants come from
+the model, and **real processes miss the target** of 90% and 100 ms: see [the result](#result). `bench/overload.sh` repeats the measurement.
 
 ## Changes
 
@@ -22,6 +22,14 @@ processes had a quiet host,** so the constants come from the model, and the targ
 | Pings were almost a third of all messages at 2,000 clients | A node that asks for shedding is pinged after 500 ms | Real: 21,000/s before and 7,000 after, in noisy runs |
 
 The fourth row is the likely reason why `services` had a lower goodput with the controller on a host that was short of CPU: any delay that is no queue of the node lowered the limit. That was not confirmed on 45 nodes.
+
+## Result
+
+[The manual](../docs/reference/failures.md#overload) has the figures. The timelines show two things that the model lacks, and neither was examined further.
+
+- With `--cpus 1` the p99 without any overload is 87 to 950 ms. Flushes on the only processor are the likely cause, so the scenario needs two per node.
+- The goodput is often a third of the capacity with a short queue: one client had 39% at a p50 of 22 ms. The capacity is measured with 8,192 requests in flight, after the leaders have spread. A leader
+  whose clients shed may not look saturated, and so may stay alone. In one run the rate tripled after 5 s, which fits a late spread. Shedding should count as saturation.
 
 ## HTTP
 
@@ -43,7 +51,7 @@ and each late dial caused a dial to the next replica.
 
 When the leaders returned to the restarted node, its 2,000 handshakes delayed writes by up to 1.2 s. Clients could connect before that transfer, if a node announced it.
 
-A run with 9,000 TLS clients before these changes took 43 s, and was not repeated.
+With 9,000 TLS clients that lose both their nodes, the longest write took 43 s before these changes and 31 s after, with 61,000 dials. The generator may have reached its limit of open files, which was not checked.
 
 ## Elections with large values
 
