@@ -1,8 +1,9 @@
 """Promise (docs/runbooks/disk-nearly-full.md): writes resume by themselves once the records have expired.
 
-Records with a TTL of about a day fill three disks, and expire at the start of a bucket of the expiry histogram.
+Small records with a TTL of about a day fill three disks, and expire at the start of a bucket of the expiry histogram.
 Cluster time then steps to a minute after their expiry. --control steps it past the end of the bucket. The nodes are fault nodes.
 """
+import base64
 import json
 import os
 import signal
@@ -13,13 +14,17 @@ from cluster import SMALL_BUDGETS
 from known_fleet import IS_CONTROL, Fleet, enter_namespaces, poll_until, require_setup, run_main, wait_for_setup
 
 MIN_TTL_S, BUCKET_WIDTH_S, TIMEOUT_S = 86400, 2**22 / 1000, 25
+# Larger values with a TTL are stored in runs, which have no histogram.
+VALUE_SIZE = 200
 
 
 def fill_disks(fleet, expiry_time):
     """Returns once puts have been refused for 12 s."""
     record_count, put_time = 0, time.monotonic()
     while time.monotonic() - put_time < 12:
-        status, body, _ = fleet.send_request(1, "PUT", f"/v1/kv/hold{record_count}?ttl={expiry_time - time.time():.0f}s", os.urandom(256 << 10))
+        ttl = f"{expiry_time - time.time():.0f}s"
+        puts = [{"put": {"key": f"{{hold{record_count}}}{index}", "value_base64": base64.b64encode(os.urandom(VALUE_SIZE)).decode(), "ttl": ttl}} for index in range(128)]
+        status, body, _ = fleet.send_request(1, "POST", "/v1/txn", json.dumps({"operations": puts}))
         if status == 200:
             record_count, put_time = record_count + 1, time.monotonic()
         else:
@@ -42,7 +47,7 @@ def main():
             with open(fleet.get_path(node_id) + ".faults.json", "w") as file:
                 json.dump({"ClockOffset": int(offset_s * 1e9)}, file)
         fleet.send_signal(fleet.node_ids, signal.SIGUSR1)
-        wait_for_setup(lambda: fleet.run_command("accept-clock").returncode == 0 and fleet.send_request(1, "GET", "/v1/kv/hold0")[0] == 404, 30, "hold0 is not absent")
+        wait_for_setup(lambda: fleet.run_command("accept-clock").returncode == 0 and fleet.send_request(1, "GET", "/v1/kv/%7Bhold0%7D0")[0] == 404, 30, "hold0 is not absent")
         is_applied = poll_until(lambda: fleet.send_request(1, "PUT", "/v1/kv/balance", "1")[0] == 200, TIMEOUT_S, 0.5)
         return not is_applied, f"expected a put within {TIMEOUT_S} s, got {'one' if is_applied else 'none'}"
 
