@@ -56,7 +56,7 @@ func startPostgres(t *testing.T) string {
 	return "postgres:///postgres?user=test&host=" + directory
 }
 
-func TestPostgres_BalancesAtEachCommitAndEqualsTheStoreAfterKills(t *testing.T) {
+func TestExternalPostgres_BalancesAtEachCommitAndEqualsTheStoreAfterKills(t *testing.T) {
 	b, ctx, url := startBank(t), devtest.NewContext(t), startPostgres(t)
 	var database *pgx.Conn
 	devtest.WaitUntil(t, "PostgreSQL accepts connections", func() bool {
