@@ -44,9 +44,18 @@ All readers share one publisher of cuts, so the holds do not multiply with the c
 Format 5 had a summary with a list of operation types and one of deltas, about 10 bytes per increment. An empty summary and a tag for increments take 3 to 4, and a put or a delete shows in its record.
 With `payments` on three nodes, the log's payload was 487 bytes per write against 479 for the same build without them, which is 1.7%. With `services` the difference was below the noise of 1%.
 
+## Measurements
+
+Three runs each. At 250,000 `payments` writes/s, the delay had a p99 of 53 to 92 ms, and the write p99 was 1.27, 2.17 and 0.89 times that before the consumer. In the first two
+it was higher still after the consumer had stopped, so the cost of the write hold is not isolated. With 25,000 transfers/s it was 1.15 to 1.36 times, and lower again afterwards. The hold
+of decisions is the likely cause.
+
+Catching up reached 1.4 million changes/s on 64 shards with the output discarded, and 0.6 million on 1,500 shards through a pipe. The difference was not profiled.
+
 ## Wrong guesses
 
 - That a resumed snapshot should send only the changes of the keys that it had already sent. A consumer may have applied more than its stored cursor covers, and would keep a deleted record. All changes are sent.
 - That a heartbeat shows a healthy feed. A node that is cut off from its peers sent them forever. It now ends the feed after 10 s.
 - That hiding the idempotency key of a request with unreadable changes is enough. A request may only check a key of the partition that scopes its idempotency key.
 - That equal final records test a consumer's failover. A client that restarted its snapshot at each failure passed. The checker now refuses a snapshot after a cut.
+- That renewing the retention every 2 s is enough. The first call of a feed from a snapshot named no shard, and random faults found an expired cursor. A new shard now causes a call.
