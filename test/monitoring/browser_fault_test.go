@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -171,7 +172,13 @@ func TestExternalStatusPage_TurnsRedWhenWritesFillARealFileSystem(t *testing.T) 
 		}
 	}()
 	// The nodes share the free space, but each has its own reserve, and the writes end once two are below theirs.
-	tab.waitForVerdict(nodes, cluster.SeverityCritical, `^Writes are refused on all shards: nodes (1, 2 and 3|\d and \d) have full disks\.$`)
+	const refusedPattern = `^Writes are refused on all shards: nodes (1, 2 and 3|\d and \d) have full disks\.$`
+	tab.waitForVerdict(nodes, cluster.SeverityCritical, refusedPattern)
 	tab.waitForText("#node-1 .disk", `^([5-9]\d|100)%$`)
-	nodes.RequireTimeout("disk", "put", "key", "value")
+	// A put can succeed while a flush has freed space, which the load then takes.
+	devtest.WaitUntil(t, "a put is refused for a full disk", func() bool {
+		_, diagnostics, err := nodes.RunCommand("put", "--timeout", "2s", "key", "value")
+		return err != nil && strings.Contains(diagnostics, "disk")
+	})
+	tab.waitForVerdict(nodes, cluster.SeverityCritical, refusedPattern)
 }

@@ -106,7 +106,8 @@ func TestSetReplicas_FindsDamageThatThePageCacheHides(t *testing.T) {
 				c.waitForStatus(nodeID, func(status *nodev1.NodeStatus) bool {
 					needsFlush := isFlushed && status.Replicas[1].FlushedIndex < lastIndex
 					if needsFlush {
-						c.putRandomValue("filler", 64<<10)
+						// An overwritten record would cause a rewrite, which replaces the damaged table from the page cache.
+						c.putRandomValue("filler"+rand.Text(), 64<<10)
 					}
 					return !needsFlush && status.Replicas[1].AppliedIndex >= lastIndex
 				})
