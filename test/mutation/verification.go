@@ -10,7 +10,7 @@ func init() {
 		{
 			name:         "replicas_removed_without_reading_tables",
 			replacements: []replacement{{"internal/storage/engine/verify.go", "else if liveNames[name] {", "else if false {"}},
-			tests:        []testName{nameSimulationTest("TestSetReplicaCount_FindsDamageThatOnlyARestartReads/table")},
+			tests:        []testName{nameProcessTest("TestSetReplicas_FindsDamageThatThePageCacheHides/table")},
 		},
 		{
 			name:         "replicas_removed_after_reading_cached_log",

@@ -15,6 +15,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -39,7 +40,8 @@ func startServer(t *testing.T) {
 	arguments := []string{
 		"-logtostderr", "server", "-dir=" + directory, "-ip=127.0.0.1", "-ip.bind=127.0.0.1", "-master.telemetry=false", "-master.peers=none",
 		"-master.volumeSizeLimitMB=256", "-volume.max=32", "-volume.minFreeSpace=100MiB", "-s3", "-s3.config=" + configPath, "-s3.port.iceberg=0",
-		"-filer.localSocket=" + filepath.Join(directory, "f.sock"), "-s3.localSocket=" + filepath.Join(directory, "s.sock"),
+		// An absolute path can exceed the 107 bytes of a socket address.
+		"-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock",
 	}
 	var addresses []string
 	for range 3 {
@@ -58,8 +60,10 @@ func startServer(t *testing.T) {
 	server.Dir, server.Env, server.Stderr = directory, []string{"HOME=" + directory, "TMPDIR=" + directory}, output
 	server.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	require.NoError(t, server.Start())
+	runningCtx, reportExit := context.WithCancelCause(context.Background())
+	go func() { reportExit(server.Wait()) }()
 	t.Cleanup(func() {
-		_ = server.Wait()
+		<-runningCtx.Done()
 		// The server has a socket in /tmp for each gRPC port, which only its regular exit removes.
 		for _, address := range addresses {
 			_, port, _ := net.SplitHostPort(address)
@@ -85,7 +89,8 @@ func startServer(t *testing.T) {
 	store, err := objectstore.Open(nil, "s3://"+bucket)
 	require.NoError(t, err)
 	devtest.WaitUntil(t, "the bucket takes an object", func() bool {
-		ctx, cancel := context.WithCancel(devtest.NewContext(t))
+		require.NoError(t, context.Cause(runningCtx), "SeaweedFS has exited")
+		ctx, cancel := context.WithTimeout(runningCtx, 10*time.Second)
 		defer cancel()
 		_ = admin.MakeBucket(ctx, bucket, minio.MakeBucketOptions{})
 		return store.Create(ctx, "probe", func(output io.Writer) error {
