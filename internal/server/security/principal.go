@@ -128,7 +128,8 @@ func (p *Principal) Authorize(message *onelogv1.Request) *onelogv1.Error {
 		return p.checkPrefix(roleRead, p.ReadPrefixes, message.Scan.Prefix)
 	}
 	beginsImport := message.Operations[0].Imported.GetVersionCounter() == request.MinVersionCounter
-	resumesImport := message.Operations[0].Type == request.Resume && message.Operations[0].ImportId != 0
+	// An idempotency key would read and write a stored result in the partition of the key.
+	resumesImport := message.Operations[0].Type == request.Resume && message.Operations[0].ImportId != 0 && message.Idempotency == nil
 	if (beginsImport || resumesImport || message.ImportPosition.GetEndsImport()) && len(p.WritePrefixes) > 0 {
 		return nil // The key only selects a shard.
 	}

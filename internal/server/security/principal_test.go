@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 func TestIssueCertificate_RoundTripsAnyPrefixAndEndsWithAuthority(t *testing.T) {
@@ -37,4 +40,13 @@ func TestParsePrincipal_GrantsNothingForMalformedRoles(t *testing.T) {
 func TestGetPrincipal_GrantsNothingWithoutVerifiedCertificate(t *testing.T) {
 	unverified := &x509.Certificate{URIs: (&Principal{IsNode: true}).encodeRoles()}
 	require.Zero(t, *GetPrincipal(&tls.ConnectionState{PeerCertificates: []*x509.Certificate{unverified}}))
+}
+
+// The stored result would make a resolve of the partition's owner report a write as applied that never was.
+func TestAuthorize_RefusesAResumeThatStoresAResultInAnotherPartition(t *testing.T) {
+	principal := &Principal{WritePrefixes: []string{"{acct:9}/"}}
+	message := &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Resume, Key: []byte("{acct:7}/balance"), ImportId: 1}}}
+	require.Nil(t, principal.Authorize(message))
+	message.Idempotency = &onelogv1.Idempotency{Key: []byte("payment/19")}
+	require.Equal(t, onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, principal.Authorize(message).GetCode())
 }
