@@ -196,7 +196,7 @@ func (e *Evaluator) executeRequest(task *Task, scratch *Scratch) *onelogv1.Respo
 	}
 	response := executeOperations(task, e.requestTime, e.lastVersion, scratch)
 	if task.acquiresLocks() {
-		e.holdPart(task, response, scratch)
+		e.holdPart(task, response, e.requestTime.now, scratch)
 		return response
 	}
 	if task.Transaction != nil && task.isWrite && response.Outcome == request.Applied {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -111,6 +112,24 @@ func TestOnExpiry_KeepsTheRecordUntilItsOperationsCanApply(t *testing.T) {
 	shard.now += expiryRetryIntervalMs
 	shard.sweepAll()
 	require.Equal(t, "26", string(shard.readRecord(refundKey).Value))
+}
+
+// Otherwise a read of several shards would be repeated until its timeout, for as long as the record stays.
+func TestUnlockRead_AcceptsARecordThatHasStayedPastItsDeadline(t *testing.T) {
+	for name, keepRecord := range map[string]func(*testShard){
+		"failing":   func(shard *testShard) { shard.executeRequest(buildPut(refundKey, []byte("text"), 0)) },
+		"suspended": func(shard *testShard) { shard.evaluator.suspension = &nodev1.Suspension{MaxVersion: 1} },
+	} {
+		shard := newTestShard(t)
+		shard.executeRequest(buildHold(t, "{p}/hold", 100, 25))
+		keepRecord(shard)
+		shard.now += 100
+		step := &onelogv1.Step{Type: request.Lock, AttemptId: 1}
+		vote := shard.executeRequest(&onelogv1.Request{Step: step, Operations: []*onelogv1.Operation{buildGet("{p}/hold")}})
+		require.NotZero(t, vote.Results[0].Version, name)
+		step.Type, step.IntentId = request.Unlock, vote.IntentId
+		require.True(t, shard.evaluator.UnlockRead(step, shard.now), name)
+	}
 }
 
 func TestOnExpiry_KeepsATimerWhenTheTimeFallsDuringItsSweep(t *testing.T) {

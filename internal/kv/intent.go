@@ -64,7 +64,7 @@ func (e *Evaluator) checkPart(step *onelogv1.Step) *onelogv1.Response {
 }
 
 // holdPart takes the response to the operations of a prepare or lock, and locks their keys unless one has failed.
-func (e *Evaluator) holdPart(task *Task, response *onelogv1.Response, scratch *Scratch) {
+func (e *Evaluator) holdPart(task *Task, response *onelogv1.Response, now uint64, scratch *Scratch) {
 	step := task.Request.Step
 	switch {
 	case response.Outcome != request.Applied:
@@ -72,7 +72,9 @@ func (e *Evaluator) holdPart(task *Task, response *onelogv1.Response, scratch *S
 		holder := newHolder(step, max(rand.Uint64(), 1), scratch)
 		for index, result := range response.Results {
 			holder.Size += storedOverhead + len(task.Request.Operations[index].Key)
-			if expiry := GetVisibleExpiry(scratch.records[index]); result.Version != 0 && expiry != 0 && (holder.ValidUntil == 0 || expiry < holder.ValidUntil) {
+			// A record that is still due has a suspended or failing on_expiry, which cannot run under the lock.
+			if expiry := GetVisibleExpiry(scratch.records[index]); result.Version != 0 && expiry != 0 && !isDue(scratch.records[index], now) &&
+				(holder.ValidUntil == 0 || expiry < holder.ValidUntil) {
 				holder.ValidUntil = expiry
 			}
 		}
@@ -130,7 +132,7 @@ func (e *Evaluator) LockRead(task *Task, response *onelogv1.Response, now uint64
 	if !e.admitTask(task, task, now, scratch) {
 		return nil
 	}
-	e.holdPart(task, response, scratch)
+	e.holdPart(task, response, now, scratch)
 	return response
 }
 
