@@ -1,8 +1,11 @@
 """Tests what the driver of test/conformance cannot express. That package runs it against a cluster."""
 
 import asyncio
+import itertools
 import os
 import pickle
+import sys
+import time
 import unittest
 from datetime import timedelta
 
@@ -38,6 +41,26 @@ class ClientTest(unittest.TestCase):
         counters = [future.result()[0].counter for future in futures if not future.exception()]
         self.assertEqual(sorted(counters), list(range(1, 61)))
         self.assertEqual(sum(isinstance(future.exception(), onelog.ConditionFailedError) for future in futures), 40)
+
+    def test_interrupt_in_any_function_leaves_the_client_usable(self) -> None:
+        def interrupt_function(*_: object) -> None:
+            if next(function_indexes) == interrupted_index:
+                raise KeyboardInterrupt
+
+        for interrupted_index in itertools.count():
+            # An idle event loop has no timer, so it runs only if a call wakes it.
+            time.sleep(0.03)
+            function_indexes = itertools.count()
+            try:
+                sys.settrace(interrupt_function)
+                self.client.get(self.id())
+                break
+            except KeyboardInterrupt:
+                pass
+            finally:
+                sys.settrace(None)
+            self.client.submit([onelog.Get(self.id())]).result(60)
+        self.assertGreater(interrupted_index, 0)
 
     def test_invalid_arguments_are_refused(self) -> None:
         self.assertRaises(ValueError, self.client.increment, "a", 2**63)

@@ -47,15 +47,23 @@ class RouterThread:
 
     def submit_call(self, call: Call) -> None:
         """Only the first call of a burst takes the lock, for which all threads would otherwise queue."""
-        self._submitted.append(call)
-        if not self._is_scheduled:
-            self._is_scheduled = True
-            with self._lock:
-                if not self._is_closed:
-                    self._loop.call_soon_threadsafe(self._take_calls, self.router.start_call)
-                    return
-            refusal = kv.Response(outcome=kv.OUTCOME_NOT_APPLIED, error=CLOSED_ERROR)
-            self._take_calls(lambda refused: refused.on_done(refusal))
+        try:
+            self._submitted.append(call)
+            if not self._is_scheduled:
+                self._schedule_calls()
+        except BaseException:
+            # After an interrupt, _is_scheduled may be set although the loop was not woken. No call would then start.
+            self._schedule_calls()
+            raise
+
+    def _schedule_calls(self) -> None:
+        self._is_scheduled = True
+        with self._lock:
+            if not self._is_closed:
+                self._loop.call_soon_threadsafe(self._take_calls, self.router.start_call)
+                return
+        refusal = kv.Response(outcome=kv.OUTCOME_NOT_APPLIED, error=CLOSED_ERROR)
+        self._take_calls(lambda refused: refused.on_done(refusal))
 
     def _take_calls(self, handle: Callable[[Call], None]) -> None:
         self._is_scheduled = False
