@@ -462,6 +462,11 @@ var mutations = append([]mutation{
 		replacements: []replacement{{"internal/shard/join.go", "!isSameWrite(original.Request, task.Request)", "false"}},
 		tests:        []testName{{"internal/shard", "TestSubmitTask_GivesRetriesTheResponseOfTheirPendingOriginal"}},
 	},
+	{
+		name:         "table_read_survives_a_flush",
+		replacements: []replacement{{"internal/kv/state.go", "s.generation++", ""}},
+		tests:        []testName{nameSimulationTest("TestIncrement_IgnoresATableReadThatAFlushHasOvertaken")},
+	},
 }, replicationMutations...)
 
 var assumeCurrentDisk = replacement{"internal/node/replicas.go", "s.config.Marker.IsCurrent(shardID)", "true"}

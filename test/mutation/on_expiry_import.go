@@ -19,4 +19,9 @@ var suspensionMutations = []mutation{
 		replacements: []replacement{{"internal/kv/suspension.go", "record.Version <= e.suspension.MaxVersion", "false"}},
 		tests:        []testName{{"internal/backup/bulk", "TestOnExpiry_WaitsForTheOperatorAfterARecovery"}},
 	},
+	{
+		name:         "on_expiry_keeps_import_fence",
+		replacements: []replacement{{"internal/kv/evaluator.go", "if change.record.Version == 0 || change.record.ExpiresAt != 0 {", "if !task.isExpiry && (change.record.Version == 0 || change.record.ExpiresAt != 0) {"}},
+		tests:        []testName{{"internal/kv", "TestImportedPut_ReusesNoVersionThatAnEarlierRecordDeletesAtItsExpiry"}},
+	},
 }
