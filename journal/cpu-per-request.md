@@ -87,9 +87,40 @@ So the host still lacks CPU at 250,000, and about 180,000 is its limit.
 | Further change, in the model | By itself | Decision |
 |---|---|---|
 | Huge pages for a generator with many clients, at 1,500 shards | Client's samples 23.9 → 20.7, in a pair whose clusters were unstable | Taken |
-| Flushes at the normal priority, and so without a thread for each table | Followers' flush 10.3 → 7.5, and their scheduler 2.9 → 1.8 | **Open.** It gave the best row above, but the low priority once lowered the p99 of `payments` from 12.2 to 9.6 ms |
+| Flushes at the normal priority, and so without a thread for each table | Followers' flush 10.3 → 7.5, and their scheduler 2.9 → 1.8 | Not taken: see the next section |
 
 With one client at 1,000 writes/s, the event loops left the p50 at 1.3 ms, and lowered the generator from 176 to 109 µs per request.
+
+## Spreading, priority and batch intervals
+
+All runs have 45 nodes, 250,000 writes/s offered, a timeout of 5 s, 9 s of warm-up and 7 s measured, on two hosts with 32 vCPUs. Builds alternated. A star marks a run during which the host withheld CPU.
+
+| `payments` | p50, ms | p99, ms | Server µs per write | Syncs/s |
+|---|---|---|---|---|
+| First host: `5a1ddf9` | 5.0, 4.7, 4.8 | 17.2, 10.4, 10.4 | 62.8, 57.1, 57.1 | 17,400-18,500 |
+| With the changes above | 10.8*, 5.6, 5.4 | 27.9*, 12.8, 10.1 | 55.9*, 57.0, 54.6 | 10,700*, 16,000, 16,400 |
+| And flushes at the normal priority | 5.0 | 9.0 | 53.8 | 17,400 |
+| Second host: with the changes above | 6.4*, 5.1, 4.9 | 20.4*, 10.0, 9.0 | 60.9*, 55.6, 52.6 | 14,700*, 17,100, 17,400 |
+| And flushes at the normal priority | 5.6, 5.3, 5.0 | 11.5, 11.1, 10.1 | 55.4, 55.7, 53.6 | 16,300-17,300 |
+
+So neither CPU nor syncs have regressed, but the p50 is 0.6 to 0.9 ms higher on the first host, for an unknown reason.
+
+| `services` | Thousands of writes/s | p99, ms | Server µs per write | Decision |
+|---|---|---|---|---|
+| First host: `5a1ddf9` | 195 | 1,622 | 91.7 | |
+| With the changes above | 226* | 586* | 85.3* | |
+| And flushes at the normal priority | 245 | 255 | 84.1 | Not taken: at most 3%, and the p99 of `payments` was 1.1 ms higher in both undisturbed pairs |
+| Or 3 ms between eager batches, and 9 between lazy ones | 251 | 277 | 82.6 | Not taken: 3 to 5%, and it needs a signal of CPU shortage |
+| Or both | 247 | 177 | 80.1 | |
+| Second host: with the changes above | 182*, 151 | 2,114*, 1,794 | 110*, 122 | It spread up to four copysets in each run |
+| And no spreading on a shared host above 55%, with the normal priority | 223, 205 | 1,212, 1,262 | 80, 85 | Taken for leaders with many connections. It spread none |
+| These two builds, measured for 24 s | 167 and 139 | 3,523 and 5,014 | 121 and 124 | 501 and 1,114 transfers, 296 and 103 elections |
+
+The limit of 55% is 80% divided by 1.45, the ratio of 160 to 110 µs per write between five leaders and one. Applied to every load, it lowered the saturation of `payments` with one client from 707,000 to
+523,000 writes/s in one pair. So it applies only from 100 connections on. That condition is tested in the planner's model, and was not measured on a cluster.
+
+**Spreading was not the cause of the transfers in the long run.** Its 1,114 came without a spread, and no node logged that it was slow, stalled or silent. The suspect is the rule that a leader which
+has been throttled for 3 s yields to any follower that is not throttled at that tick, although one disk throttles them all in turn. That is unconfirmed.
 
 ## What remains
 

@@ -62,6 +62,9 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 	if s.config.GetMachineBusyTime != nil {
 		status.Load.MachineBusyNs = uint64(s.config.GetMachineBusyTime())
 	}
+	for _, loop := range s.clientLoops {
+		status.Load.ClientSocketCount += uint32(loop.GetSocketCount())
+	}
 	s.addClockStatus(status)
 	for _, w := range s.workers {
 		status.MemtableBytes += uint64(w.memtableBytes.Load())

@@ -21,10 +21,14 @@ const (
 	// A copyset is spread as soon as its leader reports saturation, unless the machines of all its other nodes are
 	// above fullMachineUtilization. Spread leaders need more CPU in total, so those would only get slower.
 	fullMachineUtilization = 0.8
-	// A copyset is bound by its calls if they exceed minCallShare of its requests, and other
-	// processes use more than minForeignUtilization of the machine of each of its nodes.
-	minCallShare          = 0.25
+	// A machine is shared if other processes use more than minForeignUtilization of it. Those may be the leader and its
+	// clients. Spreading multiplies the connections, so from minCostlySocketCount on, that machine must have room for
+	// spreadCostFactor times its load (journal/cpu-per-request.md).
 	minForeignUtilization = 0.25
+	minCostlySocketCount  = 100
+	spreadCostFactor      = 1.45
+	// A copyset is bound by its calls if they exceed minCallShare of its requests, and the machine of each of its nodes is shared.
+	minCallShare = 0.25
 	// It is concentrated once its utilizations have added up
 	// to less than fittingUtilization, or its request rate has been below fittingShare of one leader's capacity,
 	// for minConcentrationDelay. The delay doubles with each concentration that lasts less than the maximum.
@@ -101,7 +105,7 @@ func (p *Planner) isBoundByCalls(nodeIDs []uint32) bool {
 	var callRate, requestRate float64
 	for _, id := range nodeIDs {
 		if node := p.nodes[id]; node.isServing() {
-			if node.load.machineUtilization-node.load.coreUtilization <= minForeignUtilization {
+			if !node.load.isMachineShared() {
 				return false
 			}
 			callRate, requestRate = callRate+node.load.callRate, requestRate+node.load.requestRate
@@ -170,9 +174,10 @@ func (p *Planner) proposeArrangements(now time.Time) (changed []placement.Copyse
 
 // hasSpareMachine reports whether one of the nodes besides the leader could take more work, or whether there is none to burden.
 func (p *Planner) hasSpareMachine(nodeIDs []uint32, leaderID uint32) bool {
+	clientSocketCount := p.nodes[leaderID].load.counters.GetClientSocketCount()
 	return len(nodeIDs) == 1 || slices.ContainsFunc(nodeIDs, func(id uint32) bool {
 		node := p.nodes[id]
-		return id != leaderID && node.isServing() && node.load.hasSample && node.load.machineUtilization <= fullMachineUtilization
+		return id != leaderID && node.isServing() && node.load.hasSample && node.load.hasSpareCPU(clientSocketCount)
 	})
 }
 

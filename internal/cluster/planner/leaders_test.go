@@ -118,18 +118,26 @@ func TestPlanner_ConcentratesNoCopysetWhileAnotherIsSaturated(t *testing.T) {
 }
 
 func TestPlanner_SpreadsOnlyIfAnotherMachineHasSpareCPU(t *testing.T) {
-	m, planner := newLoadedModel(t, 5)
-	leaderID := m.shards[1].leaderID
-	m.hasIdleMachines = true
-	for _, test := range []struct{ followerBusyNs, expectedCount int }{{9e8, 1}, {5e8, 5}} {
+	for name, test := range map[string]struct{ followerBusyNs, ownBusyNs, socketCount, expectedCount int }{
+		"full dedicated machine": {9e8, 9e8, 0, 1},
+		"busy dedicated machine": {7e8, 7e8, 300, 5},
+		"busy shared machine":    {7e8, 1e8, 300, 1},
+		"few clients":            {7e8, 1e8, 1, 5},
+		"half a shared machine":  {5e8, 1e8, 300, 5},
+	} {
+		m, planner := newLoadedModel(t, 5)
+		leaderID := m.shards[1].leaderID
+		m.hasIdleMachines = true
 		for range 5 {
 			for id, node := range m.nodes {
 				node.load = node.load.CloneVT()
 				node.load.MachineBusyNs += map[bool]uint64{true: 1e9, false: uint64(test.followerBusyNs)}[id == leaderID]
+				node.load.CoreBusyNs += uint64(test.ownBusyNs)
+				node.load.ClientSocketCount = uint32(test.socketCount)
 			}
 			m.runUnderLoad(planner, time.Second, applyToAll(saturatingLoad))
 		}
-		require.Equal(t, test.expectedCount, m.countLeaders())
+		require.Equal(t, test.expectedCount, m.countLeaders(), name)
 	}
 }
 

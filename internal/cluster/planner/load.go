@@ -24,6 +24,18 @@ type nodeLoad struct {
 
 func (l *nodeLoad) isSaturated() bool { return l.counters.GetSaturationRate() > 0 }
 
+func (l *nodeLoad) isMachineShared() bool {
+	return l.machineUtilization-l.coreUtilization > minForeignUtilization
+}
+
+// hasSpareCPU reports whether the node's machine can bear the cost of spreading a leader with clientSocketCount connections.
+func (l *nodeLoad) hasSpareCPU(clientSocketCount uint32) bool {
+	if l.isMachineShared() && clientSocketCount >= minCostlySocketCount {
+		return spreadCostFactor*l.machineUtilization <= fullMachineUtilization
+	}
+	return l.machineUtilization <= fullMachineUtilization
+}
+
 // getCapacity returns the request rate that a saturated node can serve. A node that
 // is slowed for a moment saturates below a rate that it has just served.
 func (l *nodeLoad) getCapacity() uint64 { return max(l.counters.SaturationRate, uint64(l.peakRate)) }

@@ -2619,9 +2619,11 @@ type Load struct {
 	// contents of the caches, and is no measure of the node's capacity.
 	IsReadBound bool `protobuf:"varint,8,opt,name=is_read_bound,json=isReadBound,proto3" json:"is_read_bound,omitempty"`
 	// Calls of other shards that the node has answered.
-	CallCount     uint64 `protobuf:"varint,9,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CallCount uint64 `protobuf:"varint,9,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
+	// Not a counter. The connections on the node's client loops.
+	ClientSocketCount uint32 `protobuf:"varint,10,opt,name=client_socket_count,json=clientSocketCount,proto3" json:"client_socket_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -2713,6 +2715,13 @@ func (x *Load) GetIsReadBound() bool {
 func (x *Load) GetCallCount() uint64 {
 	if x != nil {
 		return x.CallCount
+	}
+	return 0
+}
+
+func (x *Load) GetClientSocketCount() uint32 {
+	if x != nil {
+		return x.ClientSocketCount
 	}
 	return 0
 }
@@ -4661,7 +4670,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x11\n" +
 	"\rSTATE_DAMAGED\x10\x02\x12\x12\n" +
 	"\x0eSTATE_STARTING\x10\x03\x12\x12\n" +
-	"\x0eSTATE_STOPPING\x10\x04J\x04\b<\x10=J\x04\b=\x10>J\x04\bP\x10Q\"\xcc\x02\n" +
+	"\x0eSTATE_STOPPING\x10\x04J\x04\b<\x10=J\x04\b=\x10>J\x04\bP\x10Q\"\xfc\x02\n" +
 	"\x04Load\x12\x1d\n" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x04R\telapsedNs\x12$\n" +
@@ -4674,7 +4683,9 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x0fmachine_busy_ns\x18\a \x01(\x04R\rmachineBusyNs\x12\"\n" +
 	"\ris_read_bound\x18\b \x01(\bR\visReadBound\x12\x1d\n" +
 	"\n" +
-	"call_count\x18\t \x01(\x04R\tcallCount\"\xa5\x01\n" +
+	"call_count\x18\t \x01(\x04R\tcallCount\x12.\n" +
+	"\x13client_socket_count\x18\n" +
+	" \x01(\rR\x11clientSocketCount\"\xa5\x01\n" +
 	"\vJoinRequest\x124\n" +
 	"\btopology\x18\x01 \x01(\v2\x18.onelog.node.v1.TopologyR\btopology\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x1c\n" +

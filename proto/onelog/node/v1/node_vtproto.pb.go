@@ -780,6 +780,7 @@ func (m *Load) CloneVT() *Load {
 	r.MachineBusyNs = m.MachineBusyNs
 	r.IsReadBound = m.IsReadBound
 	r.CallCount = m.CallCount
+	r.ClientSocketCount = m.ClientSocketCount
 	if rhs := m.WorkerBusyNs; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2618,6 +2619,9 @@ func (this *Load) EqualVT(that *Load) bool {
 		return false
 	}
 	if this.CallCount != that.CallCount {
+		return false
+	}
+	if this.ClientSocketCount != that.ClientSocketCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5645,6 +5649,11 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClientSocketCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientSocketCount))
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.CallCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallCount))
 		i--
@@ -8152,6 +8161,9 @@ func (m *Load) SizeVT() (n int) {
 	}
 	if m.CallCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallCount))
+	}
+	if m.ClientSocketCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClientSocketCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14700,6 +14712,25 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CallCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientSocketCount", wireType)
+			}
+			m.ClientSocketCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClientSocketCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -24232,6 +24263,25 @@ func (m *Load) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CallCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClientSocketCount", wireType)
+			}
+			m.ClientSocketCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClientSocketCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
