@@ -109,6 +109,12 @@ func (s *Status) AssessHealth() {
 		health.Severity = health.Problems[0].Severity
 	}
 	health.Headline = health.buildHeadline(s.ShardCount)
+	answering := slices.DeleteFunc(slices.Clone(s.Nodes), NodeStatus.isDown)
+	if len(answering) == 1 && len(s.Nodes) > 1 && health.RefusingShardCount == s.ShardCount {
+		// From one side of a partition, nodes that serve on the other side look the same as stopped ones.
+		health.Headline = fmt.Sprintf("Writes are refused here: %s; the others are down, or serve without it.",
+			describeNodes(answering, "reaches no other node", ""))
+	}
 	s.Health, s.Healthy = health, health.Severity.getRank() < SeverityDegraded.getRank()
 }
 
