@@ -62,7 +62,11 @@ func TestHealth_HeadlineNamesWritesFaultAndMargin(t *testing.T) {
 			SeverityCritical, "Writes are refused here: node 1 (n1:1) reaches no other node; the others are down, or serve without it.",
 		},
 		{
-			func(s statuses) { delete(s, 3); s[2].State = nodev1.NodeStatus_STATE_STOPPING; s[1].Problem = "no leader" },
+			func(s statuses) {
+				delete(s, 3)
+				s[2].State = nodev1.NodeStatus_STATE_STOPPING
+				s[1].Problem = "no leader"
+			},
 			SeverityCritical, "Writes are refused on all shards: node 3 (n3:1) is down, and node 2 (n2:1) is stopping, and node 1 (n1:1) cannot serve.",
 		},
 	} {
