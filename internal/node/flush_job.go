@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dorellpay/onelog/internal/priority"
 	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/storage/recordcache"
 )
@@ -57,9 +58,13 @@ func (w *worker) writeBatch(batch []*shardFlush) {
 		w.reportFlushes(err, batch...)
 		return
 	}
+	hasLowPriority := hasSmallRecords(requests)
+	if hasLowPriority {
+		priority.LowerPermanently()
+	}
 	var written []*shardFlush
 	for _, flush := range batch {
-		if w.stageTable(flush) {
+		if w.stageTable(flush, hasLowPriority) {
 			written = append(written, flush)
 		}
 	}
@@ -69,10 +74,13 @@ func (w *worker) writeBatch(batch []*shardFlush) {
 }
 
 // stageTable reports whether the caller must ingest the table. Otherwise the flush has failed, or will end by itself.
-func (w *worker) stageTable(flush *shardFlush) (isStaged bool) {
+func (w *worker) stageTable(flush *shardFlush, hasLowPriority bool) (isStaged bool) {
 	s, slots := w.store, w.flusher.overdueSlots
 	result, overdue := make(chan bool), make(chan struct{})
 	if !s.startJob(func() {
+		if hasLowPriority {
+			priority.LowerPermanently()
+		}
 		var err error
 		if flush.staged, err = s.engine.StageFlush(s.ctx, flush.request); err != nil {
 			w.reportFlushes(err, flush)
