@@ -122,6 +122,11 @@ The limit of 55% is 80% divided by 1.45, the ratio of 160 to 110 µs per write b
 **Spreading was not the cause of the transfers in the long run.** Its 1,114 came without a spread, and no node logged that it was slow, stalled or silent. The suspect is the rule that a leader which
 has been throttled for 3 s yields to any follower that is not throttled at that tick, although one disk throttles them all in turn. That is unconfirmed.
 
+Flushes at the normal priority are commit `03f911f3`, which the next one reverts.
+
+Three alternating runs of `services` with 25 s of warm-up, on a host whose CPUs waited 280 to 1,060 s per run for their hypervisor: 69, 61 and 130 thousand writes/s, against 103, 66 and 84 for `9b471f3`.
+The p50 fell from 2.5-4.1 s to 76-819 ms, and the reads doubled, but the writes did not rise.
+
 ## What remains
 
 The model's leader has 42 µs per write: 10 in socket calls, 6 to decode and admit, 7 to evaluate, 4 to commit, 3 in waits, and the rest in parts below 2.
