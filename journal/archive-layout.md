@@ -66,3 +66,12 @@ end of the object, and ends a listing without an error when its context ends. Bo
 ## Figures
 
 [Performance](../docs/reference/performance.md#backup-and-restore) has the rates. The fleet's size, a real S3 and the effect on the p99 of writes were not measured.
+
+## A prune deleted the snapshots of the next manifest
+
+Two of 1,550 fresh seeds ended with a newest manifest whose snapshots did not exist. A writer had taken over between its predecessor's last segment and
+that segment's manifest. The predecessor's prune then deleted the successor's snapshots, because they had not begun after its own. The first guess,
+from the test's last message, was that the archiver had stalled.
+
+A prune now keeps each snapshot that is as new as one of any remaining manifest, and a writer starts again if the newest manifest is not the one that it knows.
+With the first rule alone, both seeds pass. The second covers a writer that keeps running until the missed manifest's predecessor is pruned, and has no test of its own.

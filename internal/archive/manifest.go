@@ -95,6 +95,15 @@ func (a *Archive) requireManifests(ctx context.Context) ([]string, error) {
 	return names, err
 }
 
+// ReadNewestManifest fails if there is no manifest.
+func (a *Archive) ReadNewestManifest(ctx context.Context) (*Manifest, error) {
+	names, err := a.requireManifests(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return a.ReadManifest(ctx, names[len(names)-1])
+}
+
 // ReadManifest checks a manifest, and none of its objects.
 func (a *Archive) ReadManifest(ctx context.Context, name string) (*Manifest, error) {
 	manifest := &Manifest{name: name}

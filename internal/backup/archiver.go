@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -211,6 +212,9 @@ func (a *archiver) storeSegment(ctx context.Context, segment sealedSegment) erro
 }
 
 func (a *archiver) createManifest(ctx context.Context, files []archive.ShardFile, cutTime time.Time, followsGap bool) error {
+	if err := a.checkNewestManifest(ctx); err != nil {
+		return err
+	}
 	manifest := newManifest(a.client.GetTopology())
 	manifest.Shards, manifest.EndTime, manifest.CutTime = files, time.Now().UTC(), cutTime
 	manifest.ArchiveID, manifest.LastSegment, manifest.FollowsGap = a.label.ArchiveID, a.header.Sequence, followsGap
@@ -227,6 +231,22 @@ func (a *archiver) createManifest(ctx context.Context, files []archive.ShardFile
 	a.directory.getLogger().Info("a backup is complete", "restore_point", archive.FormatTime(cutTime), "follows_gap", followsGap)
 	wakeup.Signal(a.needsPrune)
 	return nil
+}
+
+// checkNewestManifest fails if a predecessor has created a manifest since loadState. A prune may then have deleted some of files.
+func (a *archiver) checkNewestManifest(ctx context.Context) error {
+	if a.manifest == nil {
+		return nil
+	}
+	var newest *archive.Manifest
+	err := cluster.Retry(ctx, func() (err error) {
+		newest, err = a.archive.ReadNewestManifest(ctx)
+		return err
+	})
+	if err == nil && newest.LastSegment != a.manifest.LastSegment {
+		return fmt.Errorf("the newest manifest is that of segment %d, expected %d: another process has created it", newest.LastSegment, a.manifest.LastSegment)
+	}
+	return err
 }
 
 // getPointTime returns the time of the newest restore point, or the zero value.
