@@ -59,3 +59,9 @@ Catching up reached 1.4 million changes/s on 64 shards with the output discarded
 - That hiding the idempotency key of a request with unreadable changes is enough. A request may only check a key of the partition that scopes its idempotency key.
 - That equal final records test a consumer's failover. A client that restarted its snapshot at each failure passed. The checker now refuses a snapshot after a cut.
 - That renewing the retention every 2 s is enough. The first call of a feed from a snapshot named no shard, and random faults found an expired cursor. A new shard now causes a call.
+
+## A restart forgot the readers
+
+A consumer got `cursor expired` after a pause of 6 s, in a test on real processes. Two replicas had just restarted, and the node that served the consumer was
+paused before it registered there again. Faster renewals would only narrow that window, and stored positions would cost a sync. So a restarted log counts
+all entries as needed for the duration of one lease, within its retention budget.
