@@ -60,8 +60,10 @@ Catching up reached 1.4 million changes/s on 64 shards with the output discarded
 - That equal final records test a consumer's failover. A client that restarted its snapshot at each failure passed. The checker now refuses a snapshot after a cut.
 - That renewing the retention every 2 s is enough. The first call of a feed from a snapshot named no shard, and random faults found an expired cursor. A new shard now causes a call.
 
-## A restart forgot the readers
+## A cursor that expired after a pause of 6 s
 
-A consumer got `cursor expired` after a pause of 6 s, in a test on real processes. Two replicas had just restarted, and the node that served the consumer was
-paused before it registered there again. Faster renewals would only narrow that window, and stored positions would cost a sync. So a restarted log counts
-all entries as needed for the duration of one lease, within its retention budget.
+The test on real processes got `cursor expired` when the node that served its consumer was paused. The first guess was that two restarted replicas had forgotten
+the reader. Commit `30a6215e` therefore kept all entries for one lease after a restart. It broke three simulations, and the next commit reverts it.
+The logs then showed that the reader had reached one of those replicas after its restart. The likely cause is the test's retention budget of 32 MiB: with frames
+padded to 4 KiB, that is about the 5 s after which a consumer leaves a silent node. The test now has 256 MiB.
+A restart does forget the readers until their next renewal, so a consumer that stops just then can lose that replica's entries.

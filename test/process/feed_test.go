@@ -19,7 +19,8 @@ import (
 )
 
 func TestFeed_BalancesAtEachCutAndReproducesTheStoreThroughKillsPausesAndARebuild(t *testing.T) {
-	c := clustertest.Start(t, devcluster.Options{NodeCount: 4, ReplicaCount: 3, ShardCount: 8})
+	// The log must outlast the seconds in which the consumer waits for a paused node.
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 4, ReplicaCount: 3, ShardCount: 8, ServerArguments: []string{"--log-retention-budget", "256MiB"}})
 	store, replica := c.NewClient(), feedtest.NewReplica()
 	var transfers sync.WaitGroup
 	defer transfers.Wait()

@@ -3,7 +3,6 @@ package logstore
 import (
 	"testing"
 	"testing/synctest"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,7 +24,6 @@ func TestStore_GrowsBeyondReplayBudgetOnlyWhileAReplicaLags(t *testing.T) {
 		h.close()
 		h.options.RetentionBudget = 100 * testSegmentSize
 		h.open()
-		time.Sleep(readerLease)
 		h.store.SetCurrent(busyShard, true)
 		// A shard that lags retains nothing while it has no entries.
 		h.reset(idleShard, 0)
@@ -43,26 +41,6 @@ func TestStore_GrowsBeyondReplayBudgetOnlyWhileAReplicaLags(t *testing.T) {
 		h.writeSegments(busyShard, 40)
 		require.Equal(t, grownSize, h.disk.GetUsedBytes())
 		h.restart(simdisk.PowerLoss)
-	})
-}
-
-func TestStore_KeepsEntriesForTheReadersThatARestartHasForgotten(t *testing.T) {
-	runWithHarness(t, func(t *testing.T, h *harness) {
-		const shardID = 1
-		h.close()
-		h.options.RetentionBudget = 100 * testSegmentSize
-		h.open()
-		h.store.SetCurrent(shardID, true)
-		h.writeSegments(shardID, 1)
-		firstNeededIndex := h.getState().shards[shardID].getLastIndex()
-		h.writeSegments(shardID, 40)
-		_, err := h.store.ReadEntries(shardID, firstNeededIndex, firstNeededIndex+1, 0)
-		require.NoError(t, err)
-
-		time.Sleep(readerLease)
-		h.writeSegments(shardID, 20)
-		_, err = h.store.ReadEntries(shardID, firstNeededIndex, firstNeededIndex+1, 0)
-		require.ErrorIs(t, err, ErrTruncated)
 	})
 }
 

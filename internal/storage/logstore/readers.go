@@ -38,12 +38,8 @@ func (s *Store) SetReaderIndexes(readerID uint64, indexes map[uint32]uint64) {
 	s.readers[readerID] = externalReader{indexes, now.Add(readerLease)}
 }
 
-// isNeededByReader reports whether a reader may lack an entry of shard up to lastIndex. The caller holds the mutex.
+// isNeededByReader reports whether a reader lacks an entry of shard up to lastIndex. The caller holds the mutex.
 func (s *Store) isNeededByReader(shard uint32, lastIndex uint64) bool {
-	// A restart forgets the readers, and one that has stopped since then does not register again.
-	if len(s.boots) > 1 && time.Since(s.openTime) < readerLease {
-		return true
-	}
 	for _, reader := range s.readers {
 		if index, found := reader.indexes[shard]; found && index < lastIndex && time.Now().Before(reader.endTime) {
 			return true

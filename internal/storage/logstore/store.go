@@ -17,7 +17,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/wakeup"
@@ -65,7 +64,6 @@ type Store struct {
 	// currentShards have no replica that lags.
 	currentShards map[uint32]bool
 	readers       map[uint64]externalReader
-	openTime      time.Time
 	// purgeSequence is the last segment that Purge has to delete.
 	purgeSequence uint64
 	// appendLimit bounds the headroom: see LimitAppends.
@@ -126,7 +124,6 @@ func openStore(options Options) (*Store, error) {
 	s := &Store{
 		options: options, directory: d, index: r.logIndex, currentShards: map[uint32]bool{}, appendLimit: math.MaxInt64,
 		readers:       map[uint64]externalReader{},
-		openTime:      time.Now(),
 		initialShards: r.copyShardLogs(), initialNodeState: r.nodeState, boots: r.control.boots,
 		spares:  make(chan *segment, max(spareSegmentCount, len(r.spares))),
 		closing: make(chan struct{}), failed: make(chan struct{}), writerDone: make(chan struct{}),
