@@ -33,6 +33,11 @@ var cutMutations = []mutation{
 		tests:        []testName{{"internal/testkit/sim", "TestTakeCut_HoldsWritesForABoundedTimeIfItsCoordinatorStalls"}},
 	},
 	{
+		name:         "cut_hold_never_grows",
+		replacements: []replacement{{"internal/logreader/publisher.go", "min(2*holdTimeout, maxHoldTimeout)", "minHoldTimeout"}},
+		tests:        []testName{{"internal/testkit/sim", "TestBackup_IsAPrefixOfTheHistoryOnASlowNetwork"}},
+	},
+	{
 		name:         "backup_replays_no_log",
 		replacements: []replacement{{"internal/archive/replay.go", "Records: mergeRuns(runs)}", "Records: mergeRuns(runs[:0])}"}},
 		tests:        splitRecordsTest,

@@ -264,6 +264,25 @@ func TestBackup_IsAPrefixOfTheHistoryUnderRandomFaults(t *testing.T) {
 	}
 }
 
+// The first cuts fail, because a round trip outlasts their holds.
+func TestBackup_IsAPrefixOfTheHistoryOnASlowNetwork(t *testing.T) {
+	options := newCopysetOptions()
+	options.retentionBudget = 32 << 20
+	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+		s.requireSeveralLeaders()
+		admin := s.requireAdminClient(s.adminDialer.Dial)
+		s.fabric.SetLatency(30*time.Millisecond, 40*time.Millisecond)
+		chains, stopChains := s.startChains()
+		defer stopChains()
+		for range 3 {
+			ctx, cancel := context.WithTimeout(s.ctx, time.Minute)
+			err := s.checkBackup(ctx, admin, chains, newBackupDirectory())
+			cancel()
+			require.NoError(s.t, err)
+		}
+	})
+}
+
 // startLogCopy follows the log from now on. readRecords returns the data records that it has written up to a cut.
 func (s *simulation) startLogCopy() (readRecords func(*cluster.Cut) map[string]string, stop func()) {
 	admin := s.requireAdminClient(s.adminDialer.Dial)
