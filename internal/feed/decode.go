@@ -95,10 +95,10 @@ func (b *batchBuilder) addEntry(shardID uint32, entry *raftpb.Entry) error {
 		key, kind := change.Key[keyspace.PrefixSize:], keyspace.GetKind(change.Key)
 		// The home of a transaction may only have read, and still has its idempotency key.
 		isShown := kind.IsUserData() && bytes.HasPrefix(key, b.prefix) ||
-			kind == keyspace.KindIdempotency && current.summary.AttemptId != 0 && len(b.prefix) == 0
+			kind == keyspace.KindIdempotency && change.AttemptID != 0 && len(b.prefix) == 0
 		if isShown && current.changeSet == nil {
 			current.changeSet = b.addChangeSet(shardID, entry.GetIndex(), change.ShardTime)
-			current.changeSet.TransactionId = current.summary.AttemptId
+			current.changeSet.TransactionId = change.AttemptID
 		}
 		switch {
 		case kind.IsUserData() && isShown:

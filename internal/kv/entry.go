@@ -32,7 +32,7 @@ const (
 	// tagRequest begins the effects of a request with its RequestSummary, and changes no state.
 	tagRequest byte = 6
 	// These four have an attempt ID. tagIntent adds an Intent with its ID, and tagResolution removes one.
-	// The records of a committed intent follow its resolution.
+	// The records of a committed intent follow its resolution, and those of the home its decision, without tagRequest.
 	tagIntent     byte = 7
 	tagResolution byte = 8
 	// tagDecision adds a Decision, and tagNoDecision removes one.

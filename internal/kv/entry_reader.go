@@ -55,10 +55,12 @@ type Change struct {
 	Delta       int64
 	// ShardTime is the entry's deadline time.
 	ShardTime uint64
-	// RequestNumber counts the request summaries of the entry up to Summary, which is the encoded
-	// RequestSummary of the change's request. It is 0 in an entry without summaries.
+	// RequestNumber counts the requests of the entry up to that of the change, whose encoded
+	// RequestSummary is Summary. It is 0 in an entry without summaries.
 	RequestNumber int
 	Summary       []byte
+	// AttemptID is 0 unless the request has parts in other shards.
+	AttemptID uint64
 }
 
 // VisitChanges passes visit each record that a log entry writes, in order. It needs no state, because
@@ -73,7 +75,9 @@ func VisitChanges(entry *raftpb.Entry, visit func(Change)) error {
 	for next := new(effect); reader.readEffect(next); {
 		switch next.tag {
 		case tagRequest:
-			change.RequestNumber, change.Summary = change.RequestNumber+1, next.message
+			change.RequestNumber, change.Summary, change.AttemptID = change.RequestNumber+1, next.message, 0
+		case tagDecision, tagResolution:
+			change.RequestNumber, change.Summary, change.AttemptID = change.RequestNumber+1, nil, next.attemptID
 		case tagRecord:
 			change.Key, change.Record, change.IsIncrement, change.Delta = next.key, next.record, next.isIncrement, next.delta
 			visit(change)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/shardtime"
-	"github.com/dorellpay/onelog/internal/txn/lock"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -48,7 +47,7 @@ func (e *Evaluator) findErasure() bool {
 func (e *Evaluator) hasTransactionIn(partitionKey []byte) bool {
 	isInPartition := func(key []byte) bool { return bytes.Equal(keyspace.GetPartitionKey(key), partitionKey) }
 	for holder := range e.locks.ListHolders() {
-		if slices.ContainsFunc(holder.Claims, func(claim lock.Claim) bool { return isInPartition(claim.Key) }) {
+		if holder.HasKey(isInPartition) {
 			return true
 		}
 	}
@@ -128,7 +127,7 @@ func (e *Evaluator) logErasureStep(step *erasureStep, now uint64, scratch *Scrat
 	if len(step.changes) > 0 {
 		e.OpenEntry(now)
 		e.removeFence()
-		e.beginRequest(0)
+		e.beginRequest()
 	}
 	for _, change := range step.changes {
 		scratch.key, scratch.record = append(scratch.key[:0], change[0]...), append(scratch.record[:0], change[1]...)

@@ -38,6 +38,19 @@ func TestErasure_RunsNoOnExpiryAndLeavesNoRecord(t *testing.T) {
 	require.Empty(t, shard.state.erasures)
 }
 
+// Otherwise a read of several shards could return an erased record beside a write that has followed the erasure.
+func TestErasure_WaitsForTheReadLocksOfItsPartition(t *testing.T) {
+	shard, step := newTestShard(t), &onelogv1.Step{Type: request.Lock, AttemptId: 1}
+	shard.executeRequest(buildPut("{p}/name", []byte("secret"), 0))
+	step.IntentId = shard.executeRequest(&onelogv1.Request{Step: step, Operations: []*onelogv1.Operation{buildGet("{p}/name")}}).IntentId
+	shard.beginErasure()
+	shard.sweepAll()
+	require.Equal(t, []string{"{p}/name"}, shard.listLiveKeys())
+	require.True(t, shard.evaluator.UnlockRead(step, shard.now))
+	shard.sweepAll()
+	require.Empty(t, shard.listLiveKeys())
+}
+
 func TestErasure_WaitsForTheIntentsOfItsPartition(t *testing.T) {
 	shard, prepare := newTestShard(t), buildPut("{p}/name", []byte("secret"), 0)
 	prepare.Session, prepare.Step = nil, &onelogv1.Step{Type: request.Prepare, AttemptId: 1}

@@ -40,11 +40,14 @@ type Evaluator struct {
 	overlay        map[string]overlayRecord
 	pendingResults map[sessionKey][]byte
 	locks          lock.Table
+	overdue        overdueIntents
 
 	// entry is the open entry, or nil.
 	entry   []byte
 	summary pendingSummary
-	time    shardtime.Time
+	// hasLoggedPart proves format version 5, of which the host may not have heard.
+	hasLoggedPart bool
+	time          shardtime.Time
 	// measuredTime is the retention time at the start of the term plus the service
 	// time since, until measuredAt. Retentions count from it.
 	measuredTime uint64
@@ -135,10 +138,10 @@ func (e *Evaluator) RetireEntry(entry []byte) {
 // EvaluateRequest adds a request's effects to the open entry and returns its
 // response. It returns nil, and adds no effect of the request, if it meets an obstacle: see Task.TakeObstacle.
 func (e *Evaluator) EvaluateRequest(task *Task, now uint64, scratch *Scratch) *onelogv1.Response {
-	if step := task.Request.Step; step != nil {
+	if task.Request.Step != nil {
 		if !task.acquiresLocks() {
 			return e.evaluateOutcome(task, now, scratch)
-		} else if refusal := e.checkPart(step); refusal != nil {
+		} else if refusal := e.checkPart(task); refusal != nil {
 			e.OpenEntry(now)
 			return refusal
 		}
@@ -175,7 +178,7 @@ func (e *Evaluator) EvaluateRequest(task *Task, now uint64, scratch *Scratch) *o
 // beginExecution sets the time for a task with resolved records.
 func (e *Evaluator) beginExecution(task *Task, now uint64, scratch *Scratch) {
 	e.OpenEntry(now)
-	e.beginRequest(0)
+	e.beginRequest()
 	e.summary.isExpiry = task.isExpiry
 	e.requestTime.deadline, e.requestTime.now = e.time.Deadline, now
 	clearRewoundRecords(&e.time, task, scratch.records)
@@ -224,6 +227,10 @@ func (e *Evaluator) logWrites(task *Task, scratch *Scratch) {
 			e.logIncrement(operation.Delta, scratch)
 		} else {
 			e.logRecord(scratch)
+		}
+		// The sweep deletes the timer of the record that it expires.
+		if replaced := scratch.records[change.operationIndex]; len(replaced.Extension) > 0 && operation.Type != request.Increment && !task.isExpiry {
+			e.cancelTimer(operation.Key, replaced, scratch)
 		}
 		if operation.Type == request.PutWithOnExpiry {
 			e.startTimer(task, operation.Key, change.record, scratch)

@@ -67,7 +67,7 @@ func NewUnknown(code onelogv1.ErrorCode, message string) *onelogv1.Response {
 // The results of the operations in other shards come from their votes.
 func executeOperations(task *Task, time requestTime, lastVersion uint64, scratch *Scratch) *onelogv1.Response {
 	operations := task.Request.Operations
-	scratch.writes = scratch.writes[:0]
+	scratch.writes, scratch.counters = scratch.writes[:0], scratch.counters[:0]
 	response := newResponse(onelogv1.Outcome_OUTCOME_APPLIED, len(operations))
 	resultBytes := 0
 	for index, operation := range operations {
@@ -88,7 +88,7 @@ func executeOperations(task *Task, time requestTime, lastVersion uint64, scratch
 		if usage.isRemote {
 			failure = task.copyVote(index, result)
 		} else {
-			next, failure = executeOperation(operation, current, time, result)
+			next, failure = executeOperation(operation, current, time, result, scratch)
 		}
 		if operation.Type == request.Append && !usage.isRemote {
 			lastVersion = scratch.appendVersions[index] - 1
@@ -135,7 +135,7 @@ func (t *Task) copyVote(index int, result *onelogv1.Result) *onelogv1.Response {
 // executeOperation returns the key's next record without its version, or the
 // response that ends the request.
 func executeOperation(
-	operation *onelogv1.Operation, current keyspace.Record, time requestTime, result *onelogv1.Result,
+	operation *onelogv1.Operation, current keyspace.Record, time requestTime, result *onelogv1.Result, scratch *Scratch,
 ) (keyspace.Record, *onelogv1.Response) {
 	if !checkCondition(operation, current) {
 		failure := newResponse(onelogv1.Outcome_OUTCOME_CONDITION_FAILED, 1)
@@ -153,7 +153,7 @@ func executeOperation(
 	case request.Put, request.PutWithOnExpiry, request.Append:
 		return newPutRecord(operation, time), nil
 	case onelogv1.OperationType_OPERATION_TYPE_INCREMENT:
-		return executeIncrement(operation, current, time, result)
+		return executeIncrement(operation, current, time, result, scratch)
 	}
 	return keyspace.Record{}, nil
 }
@@ -201,7 +201,7 @@ func parseCounter(record keyspace.Record) (int64, error) {
 }
 
 func executeIncrement(
-	operation *onelogv1.Operation, current keyspace.Record, time requestTime, result *onelogv1.Result,
+	operation *onelogv1.Operation, current keyspace.Record, time requestTime, result *onelogv1.Result, scratch *Scratch,
 ) (keyspace.Record, *onelogv1.Response) {
 	counter, err := parseCounter(current)
 	if err != nil {
@@ -222,5 +222,7 @@ func executeIncrement(
 		current.ExpiresAt = time.getExpiry(operation.TtlMs)
 	}
 	result.Counter = sum
-	return keyspace.Record{Value: strconv.AppendInt(nil, sum, 10), ExpiresAt: current.ExpiresAt, Extension: current.Extension}, nil
+	start := len(scratch.counters)
+	scratch.counters = strconv.AppendInt(scratch.counters, sum, 10)
+	return keyspace.Record{Value: scratch.counters[start:], ExpiresAt: current.ExpiresAt, Extension: keepExtension(current)}, nil
 }

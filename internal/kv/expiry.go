@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -47,6 +48,18 @@ type expiryTask struct {
 func encodeExtension(deadline uint64, put *onelogv1.Operation) []byte {
 	// Marshaling cannot fail.
 	encoded, _ := (&nodev1.RecordExtension{DeadlineMs: deadline, OnExpiry: put.OnExpiry, ImportId: put.ImportId}).MarshalVT()
+	return encoded
+}
+
+// keepExtension returns the extension for the next version of a record that an increment changes.
+func keepExtension(current keyspace.Record) []byte {
+	if len(current.Extension) == 0 {
+		return nil
+	}
+	extension := decodeExtension(current)
+	extension.PutVersion = cmp.Or(extension.PutVersion, current.Version)
+	// Marshaling cannot fail.
+	encoded, _ := extension.MarshalVT()
 	return encoded
 }
 

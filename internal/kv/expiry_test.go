@@ -114,6 +114,45 @@ func TestOnExpiry_KeepsTheRecordUntilItsOperationsCanApply(t *testing.T) {
 	require.Equal(t, "26", string(shard.readRecord(refundKey).Value))
 }
 
+func TestOnExpiry_StaysSuspendedAfterAnIncrementOfItsRecord(t *testing.T) {
+	shard := newTestShard(t)
+	shard.executeRequest(buildHold(t, "{p}/hold", 100, 25))
+	shard.flushAll()
+	Suspend(shard.flushedState, 0)
+	shard.restartShard()
+	for range 2 {
+		shard.executeRequest(&onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Increment, Key: []byte("{p}/hold"), Delta: 1}}})
+	}
+	shard.executeRequest(buildHold(t, "{p}/later", 100, 3))
+	shard.executeRequest(&onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Increment, Key: []byte("{p}/later"), Delta: 1}}})
+	shard.now += 100
+	shard.sweepAll()
+	require.Equal(t, "2", string(shard.readRecord("{p}/hold").Value))
+	require.Equal(t, "3", string(shard.readRecord(refundKey).Value))
+	shard.executeRequest(&onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Resume, Key: []byte("p")}}})
+	shard.sweepAll()
+	require.Equal(t, "28", string(shard.readRecord(refundKey).Value))
+}
+
+func TestOnExpiry_LosesItsTimerAtACaptureAndKeepsThatOfAReplacement(t *testing.T) {
+	shard := newTestShard(t)
+	capture := &onelogv1.Operation{Type: request.Delete, Key: []byte("{p}/hold"), Condition: onelogv1.Condition_CONDITION_PRESENT}
+	shard.executeRequest(buildHold(t, "{p}/hold", 100, 25))
+	shard.applyAll()
+	shard.executeRequest(&onelogv1.Request{Operations: []*onelogv1.Operation{capture}})
+	shard.applyAll()
+	require.Empty(t, shard.listLiveKeys())
+
+	// Both records have the same deadline, and so the same timer.
+	shard.executeRequest(buildHold(t, "{p}/hold", 100, 25))
+	replacement := buildHold(t, "{p}/hold", 100, 3)
+	replacement.Operations[0].Condition = onelogv1.Condition_CONDITION_PRESENT
+	shard.executeRequest(replacement)
+	shard.now += 100
+	shard.sweepAll()
+	require.Equal(t, "3", string(shard.readRecord(refundKey).Value))
+}
+
 // Otherwise a read of several shards would be repeated until its timeout, for as long as the record stays.
 func TestUnlockRead_AcceptsARecordThatHasStayedPastItsDeadline(t *testing.T) {
 	for name, keepRecord := range map[string]func(*testShard){

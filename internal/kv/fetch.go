@@ -8,7 +8,6 @@ import (
 	"github.com/dorellpay/onelog/internal/shardtime"
 	"github.com/dorellpay/onelog/internal/storage/recordcache"
 	"github.com/dorellpay/onelog/internal/txn/lock"
-	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // RecordReader reads encoded records from the engine.
@@ -83,9 +82,10 @@ type Scratch struct {
 	// claims and claimIndexes are set by listClaims.
 	claims       []lock.Claim
 	claimIndexes []int
-	// intent is the one that is being logged. intentWrites backs its writes.
-	intent       nodev1.Intent
-	intentWrites []*nodev1.Intent_Write
+	// counters backs the values of the increments in writes.
+	counters []byte
+	// idleCommit is nil, or the memory of the last commit.
+	idleCommit *commitTask
 }
 
 // findFlushed returns the record of scratch.key, which no memtable has, for task.lookups[index].

@@ -12,17 +12,28 @@ const summaryFormatVersion = 5
 
 // pendingSummary is the RequestSummary of the request that is being evaluated.
 //
-// Invariant: the first record of each request follows a summary, and a request without a record logs none. So the
-// records up to the next summary, the idempotency record included, are those of one request.
+// Invariant: the first record of each request follows a summary, a decision or a resolution, and a request without a record
+// logs no summary. So the records up to the next of those, the idempotency record included, are those of one request.
 type pendingSummary struct {
 	isPending bool
 	isExpiry  bool
-	attemptID uint64
 }
 
-// beginRequest makes the next record the first of a request. attemptID is 0 unless the request has parts in other shards.
-func (e *Evaluator) beginRequest(attemptID uint64) {
-	e.summary = pendingSummary{isPending: e.host.GetFormatVersion() >= summaryFormatVersion, attemptID: attemptID}
+// expirySummary is the only RequestSummary that is not empty. Marshaling cannot fail.
+var expirySummary, _ = (&nodev1.RequestSummary{IsExpiry: true}).MarshalVT()
+
+// beginRequest makes the next record the first of a request.
+func (e *Evaluator) beginRequest() {
+	e.summary = pendingSummary{isPending: e.logsSummaries()}
+}
+
+func (e *Evaluator) logsSummaries() bool {
+	return e.hasLoggedPart || e.host.GetFormatVersion() >= summaryFormatVersion
+}
+
+// beginPart logs tagDecision or tagResolution, which replaces the summary of the transaction's records in this shard.
+func (e *Evaluator) beginPart(tag byte, attemptID uint64) {
+	e.entry, e.summary, e.hasLoggedPart = appendAttemptEffect(e.entry, tag, attemptID), pendingSummary{}, true
 }
 
 func (e *Evaluator) logSummary() {
@@ -31,16 +42,15 @@ func (e *Evaluator) logSummary() {
 	}
 	e.summary.isPending = false
 	var encoded []byte
-	if e.summary.isExpiry || e.summary.attemptID != 0 {
-		// Marshaling cannot fail.
-		encoded, _ = (&nodev1.RequestSummary{AttemptId: e.summary.attemptID, IsExpiry: e.summary.isExpiry}).MarshalVT()
+	if e.summary.isExpiry {
+		encoded = expirySummary
 	}
 	e.entry = wire.AppendBytes(append(e.entry, tagRequest), encoded)
 }
 
 // logIncrement is logRecord for the result of adding delta.
 func (e *Evaluator) logIncrement(delta int64, scratch *Scratch) {
-	if e.host.GetFormatVersion() < summaryFormatVersion {
+	if !e.logsSummaries() {
 		e.logRecord(scratch)
 		return
 	}

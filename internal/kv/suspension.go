@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -18,7 +19,7 @@ import (
 // Invariants:
 //   - A suspended record behaves as if its deadline had not come. It keeps its timer, which sweeps pass.
 //   - Each change of the nodev1.Suspension replaces it, and one that lifts anything sends the sweeps back to the first timer.
-//   - Nothing that was written after a restore or a recovery is suspended by it.
+//   - No on_expiry that was put after a restore or a recovery is suspended by it. An increment of an earlier record lifts nothing.
 
 // maxSuspendedImportCount bounds the unfinished imports of a shard. A further one resumes the oldest.
 const maxSuspendedImportCount = 16
@@ -46,7 +47,11 @@ func (s *State) applySuspension(encoded []byte) error {
 
 // isSuspended takes a record with on_expiry.
 func (e *Evaluator) isSuspended(record keyspace.Record) bool {
-	return e.suspension != nil && (record.Version <= e.suspension.MaxVersion || slices.Contains(e.suspension.ImportIds, decodeExtension(record).ImportId))
+	if e.suspension == nil {
+		return false
+	}
+	extension := decodeExtension(record)
+	return cmp.Or(extension.PutVersion, record.Version) <= e.suspension.MaxVersion || slices.Contains(e.suspension.ImportIds, extension.ImportId)
 }
 
 // MayHaveLostResolution reports whether presumed abort is suspended for an intent of this shard, whose home may have forgotten its commit.

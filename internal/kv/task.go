@@ -24,6 +24,8 @@ type Task struct {
 	obstacle   Obstacle
 	// timerSlot is set if an operation has on_expiry, and in a commit.
 	timerSlot uint16
+	// shardCount is set in a step.
+	shardCount uint32
 	// waiter is nil until the task meets a lock.
 	waiter *lock.Waiter
 	// commit is nil until a commit step has found its intent.
@@ -47,6 +49,7 @@ func (t *Task) Initialize(shard, shardCount uint32, message *onelogv1.Request) {
 		return
 	}
 	if step := message.Step; step != nil {
+		t.shardCount = shardCount
 		t.isWrite = step.Type == request.Prepare || step.Type == request.Commit || step.Type == request.Abort
 		if len(message.Operations) == 0 {
 			t.timerSlot = keyspace.GetFirstSlot(shard, shardCount)

@@ -64,6 +64,15 @@ func (e *Evaluator) startTimer(task *Task, key []byte, record keyspace.Record, s
 	e.logTimer(task.timerSlot, max(deadline, e.time.Deadline), key, scratch)
 }
 
+// cancelTimer follows the write that has read and replaced a record with on_expiry, so that no sweep has to examine its key.
+func (e *Evaluator) cancelTimer(key []byte, replaced keyspace.Record, scratch *Scratch) {
+	if prefix := e.state.timerPrefix; len(prefix) > 0 {
+		scratch.key = append(binary.BigEndian.AppendUint64(append(scratch.key[:0], prefix...), GetVisibleExpiry(replaced)), key...)
+		scratch.record = scratch.record[:0]
+		e.logRecord(scratch)
+	}
+}
+
 func (e *Evaluator) logTimer(slot uint16, timeMs uint64, key []byte, scratch *Scratch) {
 	scratch.key = append(binary.BigEndian.AppendUint64(keyspace.AppendKey(scratch.key[:0], slot, keyspace.KindTimer, nil), timeMs), key...)
 	scratch.record = keyspace.AppendRecord(scratch.record[:0], keyspace.Record{Version: 1})

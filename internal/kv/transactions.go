@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,10 +11,8 @@ import (
 const (
 	// storedOverhead approximates the memory of an intent or decision beside its encoding.
 	storedOverhead = 64
-	// A shard begins no intent while its intents exceed transactionBudgetFactor times its budget for sessions, or
-	// maxTransactionBudget. The same holds for attempts and decisions.
-	transactionBudgetFactor = 4
-	maxTransactionBudget    = 4 << 20
+	// slabSize is small, because one unresolved intent retains a whole slab.
+	slabSize = 256
 )
 
 // storedIntent is an Intent whose attempt ID, ID and time are not in encoded. Most replicas never decode it.
@@ -35,16 +32,27 @@ type transactionTable struct {
 	decisionSize int
 	// decoded has those of intents that a read has examined. Its messages are immutable.
 	decoded map[uint64]*nodev1.Intent
+	// slab is the unused end of the allocation that has the latest encodings.
+	slab []byte
+}
+
+func (t *transactionTable) copyEncoding(encoded []byte) (copied []byte) {
+	size := len(encoded)
+	if size > len(t.slab) {
+		t.slab = make([]byte, max(size, slabSize))
+	}
+	copied, t.slab = t.slab[:size:size], t.slab[size:]
+	copy(copied, encoded)
+	return copied
 }
 
 func newTransactionTable(applied *nodev1.AppliedState) transactionTable {
 	table := transactionTable{intents: map[uint64]storedIntent{}, decisions: map[uint64][]byte{}, decoded: map[uint64]*nodev1.Intent{}}
-	// Marshaling cannot fail.
 	for _, intent := range applied.Intents {
-		encoded, _ := (&nodev1.Intent{HomeSlot: intent.HomeSlot, Writes: intent.Writes}).MarshalVT()
-		table.intents[intent.AttemptId] = storedIntent{intent.Id, intent.PreparedAtMs, encoded}
+		table.intents[intent.AttemptId] = storedIntent{intent.Id, intent.PreparedAtMs, encodeIntent(intent)}
 	}
 	for _, decision := range applied.Decisions {
+		// Marshaling cannot fail.
 		encoded, _ := (&nodev1.Decision{HomeSlot: decision.HomeSlot, Parts: decision.Parts}).MarshalVT()
 		table.decisions[decision.AttemptId], table.decisionSize = encoded, table.decisionSize+storedOverhead+len(encoded)
 	}
@@ -57,7 +65,7 @@ func (s *State) applyTransactionEffect(next *effect) error {
 	previousCount, expectedChange := len(t.intents)+len(t.decisions), 1
 	switch next.tag {
 	case tagIntent:
-		t.intents[next.attemptID] = storedIntent{next.lastVersion, s.time.Deadline, bytes.Clone(next.message)}
+		t.intents[next.attemptID] = storedIntent{next.lastVersion, s.time.Deadline, t.copyEncoding(next.message)}
 		s.lastVersion = max(s.lastVersion, next.lastVersion)
 	case tagResolution:
 		delete(t.intents, next.attemptID)
@@ -65,7 +73,7 @@ func (s *State) applyTransactionEffect(next *effect) error {
 			delete(t.decoded, next.attemptID)
 		}
 	case tagDecision:
-		t.decisions[next.attemptID], t.decisionSize = bytes.Clone(next.message), t.decisionSize+storedOverhead+len(next.message)
+		t.decisions[next.attemptID], t.decisionSize = t.copyEncoding(next.message), t.decisionSize+storedOverhead+len(next.message)
 	default:
 		t.decisionSize, expectedChange = t.decisionSize-storedOverhead-len(t.decisions[next.attemptID]), -1
 		delete(t.decisions, next.attemptID)
@@ -74,19 +82,6 @@ func (s *State) applyTransactionEffect(next *effect) error {
 		return fmt.Errorf("tag %d names attempt %016x, whose presence is %t, expected the opposite", next.tag, next.attemptID, expectedChange > 0)
 	}
 	return nil
-}
-
-// decodeStored panics on an error, because checksums cover every source of encoded.
-func decodeStored[M interface{ UnmarshalVTUnsafe([]byte) error }](message M, encoded []byte) M {
-	err := message.UnmarshalVTUnsafe(encoded)
-	if err != nil {
-		panic(fmt.Sprintf("decode %T of %d bytes: %v", message, len(encoded), err))
-	}
-	return message
-}
-
-func (i storedIntent) decodeIntent(attemptID uint64) *nodev1.Intent {
-	return decodeStored(&nodev1.Intent{Id: i.id, AttemptId: attemptID, PreparedAtMs: i.preparedAtMs}, i.encoded)
 }
 
 // ListIntents returns the intents in the same order on every replica.
@@ -100,7 +95,13 @@ func (s *State) ListIntents() (intents []*nodev1.Intent) {
 // ListDecisions returns the decisions in the same order on every replica.
 func (s *State) ListDecisions() (decisions []*nodev1.Decision) {
 	for _, attemptID := range slices.Sorted(maps.Keys(s.transactions.decisions)) {
-		decisions = append(decisions, decodeStored(&nodev1.Decision{AttemptId: attemptID}, s.transactions.decisions[attemptID]))
+		decision := &nodev1.Decision{AttemptId: attemptID}
+		err := decision.UnmarshalVT(s.transactions.decisions[attemptID])
+		if err != nil {
+			// Checksums cover every source of a decision.
+			panic(fmt.Sprintf("decode the decision of attempt %016x: %v", attemptID, err))
+		}
+		decisions = append(decisions, decision)
 	}
 	return decisions
 }
@@ -150,13 +151,4 @@ func (s *State) MeetsIntent(task *Task) bool {
 	return s.HasIntentWith(func(write *nodev1.Intent_Write) bool {
 		return write.Mode != nodev1.Intent_MODE_SHARED && covers(aliasString(write.Key))
 	})
-}
-
-func (e *Evaluator) getTransactionBudget() int {
-	return transactionBudgetFactor * min(e.host.GetSessionBudget(), maxTransactionBudget/transactionBudgetFactor)
-}
-
-// HasRoomForDecision reports whether the shard may begin an attempt of a write.
-func (e *Evaluator) HasRoomForDecision() bool {
-	return e.state.transactions.decisionSize <= e.getTransactionBudget()
 }

@@ -2,16 +2,19 @@ package kv
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 func encodeIntentEffect(attemptID, intentID uint64, intent *nodev1.Intent) []byte {
-	return appendMessage(binary.AppendUvarint(appendAttemptEffect(nil, tagIntent, attemptID), intentID), intent)
+	return wire.AppendBytes(binary.AppendUvarint(appendAttemptEffect(nil, tagIntent, attemptID), intentID), encodeIntent(intent))
 }
 
 // applyEffects applies one entry, and returns the state that a restart after a flush would load.
@@ -23,7 +26,11 @@ func applyEffects(t *testing.T, applied *nodev1.AppliedState, effects ...[]byte)
 }
 
 func TestState_KeepsIntentsAndDecisionsAcrossFlushes(t *testing.T) {
-	writes, parts := []*nodev1.Intent_Write{{Key: []byte("key")}}, []*nodev1.Decision_Part{{Slot: 4, IntentId: 6}}
+	writes := []*nodev1.Intent_Write{
+		{Key: []byte("read")}, {Key: []byte("put"), Mode: nodev1.Intent_MODE_EXCLUSIVE, OperationType: uint32(request.PutWithOnExpiry), Record: []byte("record")},
+		{Key: []byte("counter"), Mode: nodev1.Intent_MODE_ESCROW, OperationType: uint32(request.Increment), Delta: -3, Min: new(int64(0)), Max: new(int64(math.MinInt64))},
+	}
+	parts := []*nodev1.Decision_Part{{Slot: 4, IntentId: 6}}
 	applied, err := applyEffects(t, &nodev1.AppliedState{},
 		encodeIntentEffect(8, 5, &nodev1.Intent{HomeSlot: 2, Writes: writes}), encodeIntentEffect(7, 6, &nodev1.Intent{}),
 		appendMessage(appendAttemptEffect(nil, tagDecision, 7), &nodev1.Decision{HomeSlot: 1, Parts: parts}))

@@ -26,7 +26,7 @@ var onExpiryMutations = []mutation{
 	},
 	{
 		name:         "on_expiry_is_lost_by_increment",
-		replacements: []replacement{{"internal/kv/execute.go", ", Extension: current.Extension}", "}"}},
+		replacements: []replacement{{"internal/kv/execute.go", ", Extension: keepExtension(current)}", "}"}},
 		tests:        []testName{{"internal/kv", "TestOnExpiry_RunsBeforeTheFirstReadAtItsDeadline"}},
 	},
 	{

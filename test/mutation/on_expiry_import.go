@@ -16,8 +16,18 @@ var suspensionMutations = []mutation{
 	},
 	{
 		name:         "restored_on_expiry_runs_before_resume",
-		replacements: []replacement{{"internal/kv/suspension.go", "record.Version <= e.suspension.MaxVersion", "false"}},
+		replacements: []replacement{{"internal/kv/suspension.go", "cmp.Or(extension.PutVersion, record.Version) <= e.suspension.MaxVersion", "false"}},
 		tests:        []testName{{"internal/backup/bulk", "TestOnExpiry_WaitsForTheOperatorAfterARecovery"}},
+	},
+	{
+		name:         "increment_lifts_suspension",
+		replacements: []replacement{{"internal/kv/expiry.go", "cmp.Or(extension.PutVersion, current.Version)", "cmp.Or(extension.PutVersion, 0)"}},
+		tests:        []testName{{"internal/kv", "TestOnExpiry_StaysSuspendedAfterAnIncrementOfItsRecord"}},
+	},
+	{
+		name:         "erasure_ignores_read_locks",
+		replacements: []replacement{{"internal/kv/erasure_step.go", "if holder.HasKey(isInPartition) {", "if holder.IsLogged && holder.HasKey(isInPartition) {"}},
+		tests:        []testName{{"internal/kv", "TestErasure_WaitsForTheReadLocksOfItsPartition"}},
 	},
 	{
 		name:         "on_expiry_keeps_import_fence",

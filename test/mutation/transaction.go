@@ -25,7 +25,7 @@ var transactionMutations = []mutation{
 	},
 	{
 		name:         "commit_applies_any_intent_of_its_attempt",
-		replacements: []replacement{{"internal/kv/intent.go", "	switch {\n	case holder == nil ||", "	if holder != nil {\n step.IntentId = holder.IntentID\n}\nswitch {\n	case holder == nil ||"}},
+		replacements: []replacement{{"internal/kv/commit.go", "	switch {\n	case holder == nil ||", "	if holder != nil {\n step.IntentId = holder.IntentID\n}\nswitch {\n	case holder == nil ||"}},
 		tests:        []testName{repeatedStepTest, stepFaultTest},
 	},
 	{

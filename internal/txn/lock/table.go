@@ -6,6 +6,7 @@ import (
 	"iter"
 	"maps"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/dorellpay/onelog/internal/fifo"
 )
@@ -46,11 +47,18 @@ type Holder struct {
 	// Size is the holder's charge to the shard's budget, in bytes.
 	Size   int
 	Claims []Claim
+	// OverdueAt belongs to the package that keeps the budget.
+	OverdueAt int64
 	// ValidUntil is 0, or the deadline time at which a record expires that the holder has read without a log entry.
 	ValidUntil uint64
 	// TickCount belongs to the package that asks for the outcome.
 	TickCount int
+
+	inlineClaims [1]Claim
 }
+
+// SetClaims copies claims.
+func (h *Holder) SetClaims(claims []Claim) { h.Claims = append(h.inlineClaims[:0], claims...) }
 
 // keyLock exists while its key has a claim, a waiter, or a release that is not applied.
 type keyLock struct {
@@ -65,6 +73,7 @@ type keyLock struct {
 	grantedAt, changedAt uint64
 	// releaseCount counts the elements of Table.releases for this lock.
 	releaseCount int
+	inlineClaims [1]*Claim
 }
 
 // release is the end of a claim that can have changed its key in an entry.
@@ -147,7 +156,7 @@ func (t *Table) ensureLock(key []byte) *keyLock {
 			t.locks, t.holders = map[string]*keyLock{}, map[uint64]*Holder{}
 		}
 		lock = &keyLock{key: string(key)}
-		t.locks[lock.key] = lock
+		t.locks[lock.key], lock.claims = lock, lock.inlineClaims[:0]
 	}
 	return lock
 }
@@ -187,6 +196,11 @@ func (t *Table) Grant(holder *Holder) {
 
 // GetFirstKey returns a key of a granted holder.
 func (h *Holder) GetFirstKey() []byte { return []byte(h.Claims[0].lock.key) }
+
+// HasKey reports whether matches accepts a key of a granted holder.
+func (h *Holder) HasKey(matches func(key []byte) bool) bool {
+	return slices.ContainsFunc(h.Claims, func(claim Claim) bool { return matches([]byte(claim.lock.key)) })
+}
 
 // Release removes a holder. If it is logged, its outcome is in the entry with entryNumber.
 func (t *Table) Release(holder *Holder, entryNumber uint64) {

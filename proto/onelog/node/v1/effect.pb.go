@@ -223,8 +223,6 @@ func (x *Decision) GetParts() []*Decision_Part {
 // RequestSummary precedes the effects of one request in an entry, and has what they do not show.
 type RequestSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The attempt, if the request has parts in other shards.
-	AttemptId uint64 `protobuf:"fixed64,3,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	// The effects remove a record at its deadline, and run its operations.
 	IsExpiry      bool `protobuf:"varint,4,opt,name=is_expiry,json=isExpiry,proto3" json:"is_expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -261,13 +259,6 @@ func (*RequestSummary) Descriptor() ([]byte, []int) {
 	return file_onelog_node_v1_effect_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *RequestSummary) GetAttemptId() uint64 {
-	if x != nil {
-		return x.AttemptId
-	}
-	return 0
-}
-
 func (x *RequestSummary) GetIsExpiry() bool {
 	if x != nil {
 		return x.IsExpiry
@@ -283,7 +274,9 @@ type RecordExtension struct {
 	// An onelog.v1.OperationList that runs with that removal.
 	OnExpiry []byte `protobuf:"bytes,2,opt,name=on_expiry,json=onExpiry,proto3" json:"on_expiry,omitempty"`
 	// The import that has written the record, or 0.
-	ImportId      uint64 `protobuf:"fixed64,3,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
+	ImportId uint64 `protobuf:"fixed64,3,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
+	// The version of the put, if increments have given the record another since.
+	PutVersion    uint64 `protobuf:"varint,4,opt,name=put_version,json=putVersion,proto3" json:"put_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -335,6 +328,13 @@ func (x *RecordExtension) GetOnExpiry() []byte {
 func (x *RecordExtension) GetImportId() uint64 {
 	if x != nil {
 		return x.ImportId
+	}
+	return 0
+}
+
+func (x *RecordExtension) GetPutVersion() uint64 {
+	if x != nil {
+		return x.PutVersion
 	}
 	return 0
 }
@@ -597,16 +597,16 @@ const file_onelog_node_v1_effect_proto_rawDesc = "" +
 	"\x04Part\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1b\n" +
 	"\tintent_id\x18\x02 \x01(\x04R\bintentId\x12\x1b\n" +
-	"\tlast_slot\x18\x03 \x01(\rR\blastSlot\"X\n" +
-	"\x0eRequestSummary\x12\x1d\n" +
-	"\n" +
-	"attempt_id\x18\x03 \x01(\x06R\tattemptId\x12\x1b\n" +
-	"\tis_expiry\x18\x04 \x01(\bR\bisExpiryJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"l\n" +
+	"\tlast_slot\x18\x03 \x01(\rR\blastSlot\"?\n" +
+	"\x0eRequestSummary\x12\x1b\n" +
+	"\tis_expiry\x18\x04 \x01(\bR\bisExpiryJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x8d\x01\n" +
 	"\x0fRecordExtension\x12\x1f\n" +
 	"\vdeadline_ms\x18\x01 \x01(\x04R\n" +
 	"deadlineMs\x12\x1b\n" +
 	"\ton_expiry\x18\x02 \x01(\fR\bonExpiry\x12\x1b\n" +
-	"\timport_id\x18\x03 \x01(\x06R\bimportId\"n\n" +
+	"\timport_id\x18\x03 \x01(\x06R\bimportId\x12\x1f\n" +
+	"\vput_version\x18\x04 \x01(\x04R\n" +
+	"putVersion\"n\n" +
 	"\n" +
 	"Suspension\x12\x1f\n" +
 	"\vmax_version\x18\x01 \x01(\x04R\n" +

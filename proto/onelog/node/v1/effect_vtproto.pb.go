@@ -133,7 +133,6 @@ func (m *RequestSummary) CloneVT() *RequestSummary {
 		return (*RequestSummary)(nil)
 	}
 	r := new(RequestSummary)
-	r.AttemptId = m.AttemptId
 	r.IsExpiry = m.IsExpiry
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -153,6 +152,7 @@ func (m *RecordExtension) CloneVT() *RecordExtension {
 	r := new(RecordExtension)
 	r.DeadlineMs = m.DeadlineMs
 	r.ImportId = m.ImportId
+	r.PutVersion = m.PutVersion
 	if rhs := m.OnExpiry; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -344,9 +344,6 @@ func (this *RequestSummary) EqualVT(that *RequestSummary) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
-	if this.AttemptId != that.AttemptId {
-		return false
-	}
 	if this.IsExpiry != that.IsExpiry {
 		return false
 	}
@@ -373,6 +370,9 @@ func (this *RecordExtension) EqualVT(that *RecordExtension) bool {
 		return false
 	}
 	if this.ImportId != that.ImportId {
+		return false
+	}
+	if this.PutVersion != that.PutVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -698,12 +698,6 @@ func (m *RequestSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x20
 	}
-	if m.AttemptId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AttemptId))
-		i--
-		dAtA[i] = 0x19
-	}
 	return len(dAtA) - i, nil
 }
 
@@ -736,6 +730,11 @@ func (m *RecordExtension) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PutVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PutVersion))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.ImportId != 0 {
 		i -= 8
@@ -918,9 +917,6 @@ func (m *RequestSummary) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
-	if m.AttemptId != 0 {
-		n += 9
-	}
 	if m.IsExpiry {
 		n += 2
 	}
@@ -943,6 +939,9 @@ func (m *RecordExtension) SizeVT() (n int) {
 	}
 	if m.ImportId != 0 {
 		n += 9
+	}
+	if m.PutVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PutVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1592,16 +1591,6 @@ func (m *RequestSummary) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: RequestSummary: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AttemptId", wireType)
-			}
-			m.AttemptId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.AttemptId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsExpiry", wireType)
@@ -1736,6 +1725,25 @@ func (m *RecordExtension) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ImportId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutVersion", wireType)
+			}
+			m.PutVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PutVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2518,16 +2526,6 @@ func (m *RequestSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: RequestSummary: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
-		case 3:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AttemptId", wireType)
-			}
-			m.AttemptId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.AttemptId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsExpiry", wireType)
@@ -2659,6 +2657,25 @@ func (m *RecordExtension) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ImportId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutVersion", wireType)
+			}
+			m.PutVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PutVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
