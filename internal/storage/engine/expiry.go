@@ -184,6 +184,12 @@ func (e *Engine) copyLiveRecords(writer *tableWriter, progress *rewriteProgress,
 		return nil, err
 	}
 	defer iterator.Close()
+	reader, err := e.NewReader()
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	resultRuns := reader.runSets.getRunSet(e.findShard(progress.nextKey)).results
 	readBytes, liveBytes, unreadKey := 0, 0, bytes.Clone(progress.nextKey)
 	defer func() { progress.liveShare = float64(liveBytes) / float64(max(readBytes, 1)) }()
 	for iterator.First(); iterator.Valid(); iterator.Next() {
@@ -195,8 +201,16 @@ func (e *Engine) copyLiveRecords(writer *tableWriter, progress *rewriteProgress,
 		if err != nil {
 			return unreadKey, err
 		}
+		_, isLive := getExpiry(key, value, shardTime)
+		if isLive && keyspace.GetKind(key) == keyspace.KindIdempotency {
+			// A version in a run overwrites this one, which may have the values of an erased partition.
+			newer, err := reader.findRunEntry(resultRuns, key)
+			if isLive = newer == nil; err != nil {
+				return unreadKey, err
+			}
+		}
 		readBytes, unreadKey = readBytes+len(key)+len(value), append(append(unreadKey[:0], key...), 0)
-		if _, isLive := getExpiry(key, value, shardTime); isLive && !isStateKey(key) {
+		if isLive && !isStateKey(key) {
 			liveBytes += len(key) + len(value)
 			if err := writer.addEntry(key, value); err != nil {
 				return nil, err
