@@ -36,7 +36,7 @@ const drainTimeout = 2 * time.Second
 
 // Config configures one node process.
 type Config struct {
-	// Node's ProcessID, Dial, SendCall and Registry are set by Run, and so are its advertised addresses
+	// Node's ProcessID, Dial, SendCall, FindLeader and Registry are set by Run, and so are its advertised addresses
 	// where they are empty. All listeners use its Network.
 	Node node.Config
 	// Cluster's Node, Dial, Logger and Registry are set by Run.
@@ -77,6 +77,7 @@ func Run(ctx context.Context, config Config) error {
 	config.Node.SendCall = func(ctx context.Context, class request.Class, shard uint32, message *onelogv1.Request, done func(*onelogv1.Response)) {
 		api.SendCall(ctx, class, shard, message, done)
 	}
+	config.Node.FindLeader = func(class request.Class, shard uint32) uint32 { return api.FindLeader(class, shard) }
 	if config.WrapCallSender != nil {
 		config.Node.SendCall = config.WrapCallSender(config.Node.SendCall)
 	}
@@ -100,7 +101,7 @@ func Run(ctx context.Context, config Config) error {
 		Node: routingNode{local}, Dialer: config.newDialer(local.GetForwardingNetwork()), Logger: config.Node.Logger, Registry: config.Registry,
 		GetNodeID: local.GetNodeID, SetProcessHeader: local.SetProcessHeader, CheckCaller: local.CheckCaller, DescribeEmptyNode: local.DescribeEmptyNode,
 		Leaders: local.GetLeaders(), MemoryBudget: config.Node.MemoryBudget, MaxConnectionCount: config.getMaxConnectionCount(),
-		AccessLog: config.accessLog,
+		AccessLog: config.accessLog, AcceptMesh: local.AcceptMesh,
 	})
 	defer api.Close()
 	return serveNode(ctx, config, local, api, ports)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/network"
+	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
@@ -89,8 +90,12 @@ type Config struct {
 	// MaxOpenTableCount, unless 0, lowers the number of tables that stay open.
 	MaxOpenTableCount int
 
-	// SendCall delivers the calls of this node's shards to other shards.
+	// SendCall delivers the calls of this node's shards to other shards, except for direct ones.
 	SendCall CallSender
+	// FindLeader returns the node to which SendCall has last delivered a call of class for shard, or 0.
+	FindLeader func(class request.Class, shard uint32) (nodeID uint32)
+	// MustRouteCall, if not nil, keeps each call for which it returns true from being a direct one. Only fault tests set it.
+	MustRouteCall func() bool
 	// HoldFlush, if not nil, keeps a shard from flushing while it returns true.
 	// Only fault tests set it.
 	HoldFlush func(shard uint32) bool

@@ -12,12 +12,12 @@ import (
 
 // metrics are the counters that outlive a store.
 type metrics struct {
-	electionCount, transferCount, abortCount  atomic.Uint64
-	membershipChangeCount, erasedCount        atomic.Uint64
-	snapshotSentCount, snapshotInstalledCount atomic.Uint64
-	transfers                                 transfer.Counters
-	repairedCount                             atomic.Uint64
-	refusals                                  refusalCounts
+	electionCount, transferCount, abortCount, routedCallCount atomic.Uint64
+	membershipChangeCount, erasedCount                        atomic.Uint64
+	snapshotSentCount, snapshotInstalledCount                 atomic.Uint64
+	transfers                                                 transfer.Counters
+	repairedCount                                             atomic.Uint64
+	refusals                                                  refusalCounts
 
 	syncDuration, syncBatchSize prometheus.Histogram
 	writeLatency, readLatency   requestLatency
@@ -48,6 +48,7 @@ func (m *metrics) observeSync(duration time.Duration, payloadBytes int) {
 func (m *metrics) collectCounters() map[string]uint64 {
 	counters := map[string]uint64{
 		"elections":               m.electionCount.Load(),
+		"routed_calls":            m.routedCallCount.Load(),
 		"transaction_aborts":      m.abortCount.Load(),
 		"leadership_transfers":    m.transferCount.Load(),
 		"membership_changes":      m.membershipChangeCount.Load(),

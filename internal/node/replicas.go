@@ -146,6 +146,7 @@ func (w *worker) handlePeerChange(nodeID uint32, up bool) {
 func (w *worker) handleTick() (busy bool) {
 	busy = w.activateReplicas() || w.hadInput
 	w.hadInput = false
+	busy = w.tickDirectCalls() || busy
 	audits := w.now >= w.nextAudit
 	if audits {
 		w.nextAudit = w.now + consensus.AuditInterval.Milliseconds()

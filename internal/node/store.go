@@ -13,6 +13,7 @@ import (
 	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/mesh"
 	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/node/health"
 	"github.com/dorellpay/onelog/internal/node/repair"
@@ -43,6 +44,7 @@ type store struct {
 	engine          *engine.Engine
 	records         *recordcache.Cache
 	transport       *transport.Transport
+	mesh            *mesh.Mesh
 	workers         []*worker
 	readJobs        chan readJob
 	peers           *transfer.Peers
@@ -218,6 +220,7 @@ func (s *store) openFiles() (err error) {
 	if err != nil {
 		return err
 	}
+	s.mesh = s.newMesh(loops)
 	s.health.SetTransport(s.transport)
 	s.peers = &transfer.Peers{Transport: s.transport, LoadTopology: s.node.LoadTopology, Dial: s.config.Dial, StartJob: s.startJob}
 	s.transfers = newTransferService(s)

@@ -67,16 +67,9 @@ func (n *Node) Submit(calls []Call) {
 	tasks := make([]shard.Task, len(calls))
 	var workerMask uint64
 	now := s.transport.GetElapsedMilli()
-	for index, call := range calls {
-		task := &tasks[index]
-		task.Initialize(call.Shard, s.shardCount, call.Request)
-		task.SetAccount(call.Account, call.ReservedSize)
-		task.Shard, task.Class, task.Sink, task.Size = call.Shard, call.Class, call.Sink, taskOverhead
-		task.Context, task.ArrivedAt, task.TimeoutMs, task.ClientLoad = call.Context, now, call.TimeoutMs, call.ClientLoad
-		for _, operation := range call.Request.Operations {
-			task.Size += len(operation.Key) + len(operation.Value) + len(operation.ExpectedValue)
-		}
-		workerMask |= 1 << s.getWorkerIndex(call.Shard)
+	for index := range calls {
+		s.initializeTask(&tasks[index], &calls[index], now)
+		workerMask |= 1 << s.getWorkerIndex(calls[index].Shard)
 	}
 	startTraces(tasks)
 	for index, w := range s.workers {
@@ -90,14 +83,29 @@ func (n *Node) Submit(calls []Call) {
 			w.signal()
 		}
 		for _, refused := range refusals {
-			response := kv.NewTransientRefusal(refused.reason, "the node has too many requests in progress")
-			if s.ctx.Err() != nil {
-				response = shard.NewRedirect(0)
-			}
-			n.CountRefusal(response.Error.Reason)
-			Call{Request: refused.task.Request, Sink: refused.task.Sink}.reply(response)
+			Call{Request: refused.task.Request, Sink: refused.task.Sink}.reply(s.newAdmissionRefusal(refused.reason))
 		}
 	}
+}
+
+// initializeTask prepares a zero task for a call that has arrived at the elapsed time now.
+func (s *store) initializeTask(task *shard.Task, call *Call, now int64) {
+	task.Initialize(call.Shard, s.shardCount, call.Request)
+	task.SetAccount(call.Account, call.ReservedSize)
+	task.Shard, task.Class, task.Sink, task.Size = call.Shard, call.Class, call.Sink, taskOverhead
+	task.Context, task.ArrivedAt, task.TimeoutMs, task.ClientLoad = call.Context, now, call.TimeoutMs, call.ClientLoad
+	for _, operation := range call.Request.Operations {
+		task.Size += len(operation.Key) + len(operation.Value) + len(operation.ExpectedValue)
+	}
+}
+
+func (s *store) newAdmissionRefusal(reason onelogv1.RefusalReason) *onelogv1.Response {
+	response := kv.NewTransientRefusal(reason, "the node has too many requests in progress")
+	if s.ctx.Err() != nil {
+		response = shard.NewRedirect(0)
+	}
+	s.node.CountRefusal(response.Error.Reason)
+	return response
 }
 
 // taskLoad is the number of a worker's tasks of one class, and the sum of their sizes.
@@ -118,26 +126,33 @@ func (w *worker) admitTasks(tasks []shard.Task) (refused []refusedTask) {
 		if w.store.getWorkerIndex(task.Shard) != w.index {
 			continue
 		}
-		countLimit, byteLimit := maxAdmittedCount-metadataReserve, w.queueLimit
-		if task.Shard == keyspace.MetadataShard {
-			countLimit, byteLimit = maxAdmittedCount, 2*w.queueLimit
-		} else if task.Class != request.ClassClient {
-			countLimit, byteLimit = maxAdmittedCount/shardClassDivisor, w.queueLimit/shardClassDivisor
+		if reason := w.admitTask(task); reason != 0 {
+			refused = append(refused, refusedTask{task, reason})
+		} else {
+			w.inbox.tasks = append(w.inbox.tasks, task)
 		}
-		load := &w.admitted[task.Class]
-		if w.closed || load.count >= countLimit || load.size >= byteLimit {
-			refused = append(refused, refusedTask{task, request.ReasonWorkerLimit})
-			continue
-		}
-		if task.Request.Scan != nil && !w.store.admitScan() {
-			refused = append(refused, refusedTask{task, request.ReasonScanLimit})
-			continue
-		}
-		load.addTasks(1, task.Size)
-		w.inbox.tasks = append(w.inbox.tasks, task)
 	}
 	w.mutex.Unlock()
 	return refused
+}
+
+// admitTask counts a task until its reply, or returns why it is refused. It requires w.mutex.
+func (w *worker) admitTask(task *shard.Task) onelogv1.RefusalReason {
+	countLimit, byteLimit := maxAdmittedCount-metadataReserve, w.queueLimit
+	if task.Shard == keyspace.MetadataShard {
+		countLimit, byteLimit = maxAdmittedCount, 2*w.queueLimit
+	} else if task.Class != request.ClassClient {
+		countLimit, byteLimit = maxAdmittedCount/shardClassDivisor, w.queueLimit/shardClassDivisor
+	}
+	load := &w.admitted[task.Class]
+	if w.closed || load.count >= countLimit || load.size >= byteLimit {
+		return request.ReasonWorkerLimit
+	}
+	if task.Request.Scan != nil && !w.store.admitScan() {
+		return request.ReasonScanLimit
+	}
+	load.addTasks(1, task.Size)
+	return 0
 }
 
 func (s *store) admitScan() bool {

@@ -34,11 +34,12 @@ type frame struct {
 
 // inbox is the input that other goroutines queue for a worker.
 type inbox struct {
-	frames  []frame
-	reads   []readJob
-	tasks   []*shard.Task
-	calls   []*pendingCall
-	actions []func()
+	frames     []frame
+	reads      []readJob
+	tasks      []*shard.Task
+	calls      []*routedCall
+	callFrames []callFrame
+	actions    []func()
 }
 
 // heldResponse is a Raft response that waits for a ticket of the log.
@@ -109,7 +110,7 @@ type worker struct {
 	submittedCount int
 	replies        []reply
 	fetches        []readItem
-	calls          callQueue
+	calls          callState
 	flusher        flusher
 	reclaimer      reclaimer
 	loader         loader
@@ -141,6 +142,7 @@ func newWorker(s *store, index int) *worker {
 	}
 	w.health.Loop, w.health.Post = w.loop, w.post
 	w.flusher.initialize(s.config)
+	w.calls.initialize(s.shardCount)
 	w.streams = consensus.NewStreamSet(w)
 	return w
 }
@@ -236,8 +238,9 @@ func (w *worker) takeInbox() *inbox {
 	clear(input.reads)
 	clear(input.tasks)
 	clear(input.calls)
+	clear(input.callFrames)
 	clear(input.actions)
-	*input = inbox{input.frames[:0], input.reads[:0], input.tasks[:0], input.calls[:0], input.actions[:0]}
+	*input = inbox{input.frames[:0], input.reads[:0], input.tasks[:0], input.calls[:0], input.callFrames[:0], input.actions[:0]}
 	w.mutex.Lock()
 	*input, w.inbox, w.frameBytes = w.inbox, *input, 0
 	w.mutex.Unlock()
@@ -245,7 +248,7 @@ func (w *worker) takeInbox() *inbox {
 }
 
 func (w *worker) handleInput(input *inbox) {
-	w.hadInput = w.hadInput || len(input.frames)+len(input.reads)+len(input.tasks)+len(input.calls)+len(input.actions) > 0
+	w.hadInput = w.hadInput || len(input.frames)+len(input.reads)+len(input.tasks)+len(input.calls)+len(input.callFrames)+len(input.actions) > 0
 	w.releaseResponses()
 	// A move, or another worker's flush, frees room without a callback on this worker.
 	if w.awaitsLogRoom {
@@ -256,8 +259,11 @@ func (w *worker) handleInput(input *inbox) {
 	for _, received := range input.frames {
 		w.handleFrame(received)
 	}
-	for _, pending := range input.calls {
-		w.resumeCall(pending)
+	for _, routed := range input.calls {
+		w.resumeRoutedCall(routed)
+	}
+	for _, received := range input.callFrames {
+		w.handleCallFrame(received, input)
 	}
 	for _, action := range input.actions {
 		action()
@@ -382,9 +388,8 @@ func (w *worker) produceOutput() {
 	clear(w.dirty)
 	w.dirty = w.dirty[:0]
 
-	callTimeout := w.dispatchCalls()
 	w.startLoad()
-	w.sealTimeout = min(w.streams.SealBatches(), callTimeout)
+	w.sealTimeout = w.streams.SealBatches()
 	for _, destination := range w.unsent {
 		destination.flushMessages()
 	}
@@ -397,6 +402,7 @@ func (w *worker) produceOutput() {
 	}
 	w.dispatchFetches()
 	w.deliverReplies()
+	w.sealTimeout = min(w.sealTimeout, w.flushChannels())
 	if w.flusher.isUrgent() {
 		w.startFlush(nil)
 	}

@@ -49,6 +49,17 @@ type route struct {
 	readSearchAt, writeSearchAt time.Duration
 }
 
+// GetLeaderNodeID returns the node that gets the next write of a shard, or 0 if that needs a search or a relay.
+func (r *Router) GetLeaderNodeID(shardID uint32) uint32 {
+	s := r.getShard(shardID)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.leader.isUsable() {
+		return 0
+	}
+	return s.leader.nodeID
+}
+
 // adoptPushedLeaders skips entries that name no shard or have no term.
 func (l *link) adoptPushedLeaders(pushed []*onelogv1.Leadership) {
 	r := l.router

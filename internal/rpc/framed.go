@@ -20,7 +20,9 @@ const (
 	// FramedMagic starts a connection. No HTTP/2 connection starts with its first byte.
 	FramedMagic = "\x89ONELOG"
 	// FeedMagic, of the same size, starts a connection that carries one change feed instead.
-	FeedMagic     = "\x89CHANGE"
+	FeedMagic = "\x89CHANGE"
+	// meshMagic, of the same size, starts a connection of package mesh.
+	meshMagic     = "\x89SHARDS"
 	framedVersion = 1
 	// preambleSize covers the magic, the version (1 byte), the cluster ID (8) and the size of the caller (2).
 	preambleSize  = len(FramedMagic) + 1 + 8 + 2
@@ -39,6 +41,8 @@ type Preamble struct {
 	Class     request.Class
 	// IsFeed is set by ReadPreamble after FeedMagic.
 	IsFeed bool
+	// IsMesh stands for meshMagic.
+	IsMesh bool
 }
 
 func (p Preamble) encodePreamble() []byte {
@@ -46,7 +50,11 @@ func (p Preamble) encodePreamble() []byte {
 	if p.Class != request.ClassClient {
 		caller += " " + p.Class.String()
 	}
-	encoded := binary.LittleEndian.AppendUint64(append([]byte(FramedMagic), framedVersion), p.ClusterID)
+	magic := FramedMagic
+	if p.IsMesh {
+		magic = meshMagic
+	}
+	encoded := binary.LittleEndian.AppendUint64(append([]byte(magic), framedVersion), p.ClusterID)
 	return append(binary.LittleEndian.AppendUint16(encoded, uint16(len(caller))), caller...)
 }
 
@@ -57,8 +65,8 @@ func ReadPreamble(reader io.Reader) (p Preamble, err error) {
 		return p, err
 	}
 	magic, fields := string(fixed[:len(FramedMagic)]), fixed[len(FramedMagic):]
-	p.IsFeed = magic == FeedMagic
-	if version := fields[0]; magic != FramedMagic && !p.IsFeed || version != framedVersion {
+	p.IsFeed, p.IsMesh = magic == FeedMagic, magic == meshMagic
+	if version := fields[0]; magic != FramedMagic && !p.IsFeed && !p.IsMesh || version != framedVersion {
 		return p, fmt.Errorf("protocol is %q version %d, but this release supports %q version %d", magic, version, FramedMagic, framedVersion)
 	}
 	size := binary.LittleEndian.Uint16(fields[9:])
@@ -109,7 +117,7 @@ func (d Dialer) OpenFramedStream(ctx context.Context, address string, clusterID 
 		config.NextProtos = []string{"h2"}
 		connection = tls.Client(connection, config)
 	}
-	_, err = connection.Write(Preamble{ClusterID: clusterID, Caller: d.Caller, Class: d.Class}.encodePreamble())
+	_, err = connection.Write(Preamble{ClusterID: clusterID, Caller: d.Caller, Class: d.Class, IsMesh: d.IsMesh}.encodePreamble())
 	return &FramedStream{connection}, err
 }
 

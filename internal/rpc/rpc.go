@@ -47,6 +47,8 @@ type Dialer struct {
 	Caller Process
 	// Class is that of the requests on a framed stream. Any other than request.ClassClient needs a Caller.
 	Class request.Class
+	// IsMesh opens a connection of package mesh instead of a stream. It needs a Caller.
+	IsMesh bool
 }
 
 // Dial returns a new connection to address, which connects on first use and

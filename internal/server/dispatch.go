@@ -52,9 +52,13 @@ func (d protocolDispatcher) ServerHandshake(plain net.Conn) (net.Conn, credentia
 	}
 	preamble, err := rpc.ReadPreamble(prefixed)
 	var discovery []byte
-	if err == nil && preamble.IsFeed {
+	switch {
+	case err != nil:
+	case preamble.IsFeed:
 		err = d.server.serveFramedFeed(secured, getAuthenticatedPrincipal(info), preamble)
-	} else if err == nil {
+	case preamble.IsMesh:
+		err = d.server.serveMesh(secured, getAuthenticatedPrincipal(info), preamble)
+	default:
 		discovery = d.server.encodeDiscoveryFrame(preamble)
 		err = d.server.serveFramed(secured, getAuthenticatedPrincipal(info), preamble)
 	}
@@ -79,15 +83,17 @@ func (s *Server) encodeDiscoveryFrame(preamble rpc.Preamble) []byte {
 	return rpc.SealFrame(append(make([]byte, rpc.FrameHeaderSize), body...), 0)
 }
 
-// serveFramed hands a connection of the framed protocol to one of the node's loops.
-func (s *Server) serveFramed(secured net.Conn, principal *security.Principal, preamble rpc.Preamble) error {
-	if err := s.checkClusterID([]string{strconv.FormatUint(preamble.ClusterID, 10)}); err != nil {
+func (s *Server) checkPreamble(preamble rpc.Preamble) error {
+	if err := s.checkClusterID([]string{strconv.FormatUint(preamble.ClusterID, 10)}); err != nil || s.config.CheckCaller == nil {
 		return err
 	}
-	if s.config.CheckCaller != nil {
-		if err := s.config.CheckCaller(s.draining, preamble.Caller); err != nil {
-			return err
-		}
+	return s.config.CheckCaller(s.draining, preamble.Caller)
+}
+
+// serveFramed hands a connection of the framed protocol to one of the node's loops.
+func (s *Server) serveFramed(secured net.Conn, principal *security.Principal, preamble rpc.Preamble) error {
+	if err := s.checkPreamble(preamble); err != nil {
+		return err
 	}
 	loop := s.config.Node.SelectLoop(preamble.Class)
 	if loop == nil || !s.addFramedConnection() {

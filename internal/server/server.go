@@ -11,6 +11,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,6 +55,8 @@ type Config struct {
 	AccessLog *security.AccessLog
 	// CheckCaller, if set, precedes each stream of requests, and each administrative call but GetTopology.
 	CheckCaller func(ctx context.Context, caller rpc.Process) error
+	// AcceptMesh, if set, takes the connections on which other nodes send batches of calls.
+	AcceptMesh func(net.Conn) error
 	// DescribeEmptyNode, if set, returns the status detail with which a node without a store refuses GetRouting, and otherwise nil.
 	DescribeEmptyNode func() *onelogv1.Routing
 	// GetNodeID, if set, lets callers check which node they have reached.

@@ -2,11 +2,16 @@ package server
 
 import (
 	"context"
+	"errors"
+	"net"
 	"slices"
+	"time"
 
 	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/router"
+	"github.com/dorellpay/onelog/internal/rpc"
+	"github.com/dorellpay/onelog/internal/server/security"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -31,6 +36,29 @@ func (s *Server) SendCall(ctx context.Context, class request.Class, shard uint32
 		call := &shardCall{ctx: ctx, router: view.routers[class], message: message, done: done}
 		s.config.Node.Submit([]node.Call{{Shard: shard, Class: class, Request: message, Sink: call, Context: ctx}})
 	}
+}
+
+// FindLeader implements node.Config.FindLeader.
+func (s *Server) FindLeader(class request.Class, shard uint32) (nodeID uint32) {
+	view := s.loadView()
+	if nodeID = s.config.Leaders.GetLeader(shard).NodeID; view == nil || nodeID == s.config.GetNodeID() {
+		return nodeID
+	}
+	return view.routers[class].GetLeaderNodeID(shard)
+}
+
+// serveMesh hands the connection of another node's direct calls to the local node.
+func (s *Server) serveMesh(secured net.Conn, principal *security.Principal, preamble rpc.Preamble) error {
+	if preamble.Caller.ID == "" || !principal.MayBeNode() || s.config.AcceptMesh == nil {
+		return errors.New("only a node may send steps of transactions")
+	}
+	if err := s.checkPreamble(preamble); err != nil {
+		return err
+	}
+	_ = secured.SetDeadline(time.Time{})
+	// The connection is never closed for being idle.
+	secured.LocalAddr().(connectionAddress).connection.beginRequest()
+	return s.config.AcceptMesh(secured)
 }
 
 // Reply implements node.Sink. An unknown outcome of a write is final, because the router could later report "not applied".

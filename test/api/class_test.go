@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"io"
 	"os"
 	"strconv"
 	"testing"
@@ -32,6 +33,22 @@ func (c secureCluster) testClassClaims(t *testing.T) {
 		failure := exchangeInvalidRequest(t, stream, time.Hour).Error
 		require.Equal(t, isInternal, failure.GetCode() == onelogv1.ErrorCode_ERROR_CODE_INVALID, "certificate %s: %v", name, failure)
 		require.Equal(t, isInternal, failure.GetReason() != request.ReasonAbandoned, "certificate %s: %v", name, failure)
+	}
+}
+
+// A node answers the preamble of a connection for direct calls with its own first frame, or else with a final one.
+func (c secureCluster) testMeshClaims(t *testing.T) {
+	clusterID, err := strconv.ParseUint(os.Getenv("ONELOG_CLUSTER_ID"), 10, 64)
+	require.NoError(t, err)
+	for _, name := range []string{"node", "admin", "owner"} {
+		dialer := rpc.Dialer{Network: network.TCP{}, TLS: c.loadConfig(t, name), IsMesh: true, Caller: rpc.Process{ID: "caller", RegisteredAddress: "127.0.0.1:1"}}
+		stream, err := dialer.OpenFramedStream(devtest.NewContext(t), c.endpoints[0], clusterID)
+		require.NoError(t, err)
+		header := make([]byte, rpc.FrameHeaderSize)
+		_, err = io.ReadFull(stream.GetConnection(), header)
+		require.NoError(t, err)
+		_, isRefused := rpc.DecodeFrameHeader(header)
+		require.Equal(t, name != "node", isRefused, "certificate %s", name)
 	}
 }
 

@@ -135,6 +135,7 @@ func TestSecurity(t *testing.T) {
 	t.Run("AdministrationNeedsRoleAndIsLogged", c.testAdministration)
 	t.Run("CallsAreRefusedBeforeTheirMessageIsRead", c.testEarlyRefusals)
 	t.Run("OnlyANodeSelectsItsClass", c.testClassClaims)
+	t.Run("OnlyANodeSendsDirectCalls", c.testMeshClaims)
 	t.Run("FilesReloadWithoutRestart", c.testReload)
 	for _, s := range c.servers {
 		require.NotContains(t, s.readLog(t), secretValue)

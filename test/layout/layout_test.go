@@ -18,7 +18,7 @@ var layers = [][]string{
 	{"admission", "budget", "clock", "fifo", "format", "keyspace", "leaders", "network", "prefetch", "priority", "request", "retry", "shardtime", "wakeup", "wire"},
 	{"eventloop", "discovery", "jsonapi", "router", "rpc", "server/security"},
 	{"storage", "txn"},
-	{"kv", "snapshot", "transport"},
+	{"kv", "mesh", "snapshot", "transport"},
 	{"consensus"},
 	{"shard", "archive"},
 	{"node/datadir", "node/health", "node/transfer"},

@@ -31,7 +31,7 @@ var shardCallMutations = []mutation{
 	},
 	{
 		name:         "calls_to_one_shard_take_the_budget",
-		replacements: []replacement{{"internal/node/call.go", "b.bytesByShard[target] >= limit-b.usedBytes", "b.usedBytes >= limit"}},
+		replacements: []replacement{{"internal/node/call.go", "int(b.bytesByShard[target]) >= limit-b.usedBytes", "b.usedBytes >= limit"}},
 		tests:        []testName{{"internal/testkit/sim", "TestCall_ToAShardWithoutNodesIsBoundedAndDelaysNoOther"}},
 	},
 }

@@ -149,6 +149,16 @@ var transactionMutations = []mutation{
 		tests:        []testName{{"internal/shard", "TestRead_OfALockedKeyIsReportedOnceAsNoLoadAndThenRefused"}},
 	},
 	{
+		name:         "silent_connection_keeps_its_direct_calls",
+		replacements: []replacement{{"internal/node/call_channel.go", "channel.silentTicks == silenceTicks", "false"}},
+		tests:        []testName{nameSimulationTest("TestTransaction_FindsTheNextLeaderAfterADirectCallBeforeItsTimeout")},
+	},
+	{
+		name:         "client_may_send_direct_calls",
+		replacements: []replacement{{"internal/server/shard_call.go", " || !principal.MayBeNode()", ""}},
+		tests:        []testName{{"test/api", "TestSecurity"}},
+	},
+	{
 		name:         "client_may_send_steps",
 		replacements: []replacement{{"internal/server/admission.go", "if e.message.Step != nil &&", "if false &&"}},
 		tests:        []testName{transactionAPITest},

@@ -148,6 +148,7 @@ func (n *simNode) newConfig(current *process) daemon.Config {
 		Cluster:             cluster.Config{ReplacementDelay: options.replacementDelay, ScrubInterval: options.scrubInterval},
 		Node: node.Config{
 			FS: n.disk.Mount(), Network: cloneResolver{current.network, n.clonedHosts}, Clock: n, Logger: logger, Marker: n.marker,
+			MustRouteCall:   n.simulation.mustRouteCall,
 			GetCoreBusyTime: n.cores.getBusyTime, GetMachineBusyTime: n.getMachineBusyTime,
 			GetMonotonicTime: func() time.Duration { return time.Duration(time.Now().UnixNano()) },
 			DataDirectory:    dataDirectory, ClusterName: "simulation", PeerListenAddress: n.host + ":" + peerPort,

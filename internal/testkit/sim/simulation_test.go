@@ -118,6 +118,8 @@ type simulation struct {
 	loweredReplicaCount atomic.Uint32
 	// stepInterceptor is nil, or takes the steps of transactions.
 	stepInterceptor atomic.Pointer[stepInterceptor]
+	// allowsDirectCalls lets half of the steps bypass stepInterceptor.
+	allowsDirectCalls atomic.Bool
 
 	clientHosts  []string
 	clients      []*client.Client

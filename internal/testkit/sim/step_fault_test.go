@@ -58,7 +58,15 @@ func (n *simNode) interceptSteps(send node.CallSender) node.CallSender {
 	}
 }
 
-func (s *simulation) interceptSteps(intercept stepInterceptor) { s.stepInterceptor.Store(&intercept) }
+// mustRouteCall makes a step pass the interceptor, which no direct call does.
+func (s *simulation) mustRouteCall() bool {
+	return s.stepInterceptor.Load() != nil && (!s.allowsDirectCalls.Load() || rand.IntN(2) == 0)
+}
+
+func (s *simulation) interceptSteps(intercept stepInterceptor) {
+	s.allowsDirectCalls.Store(false)
+	s.stepInterceptor.Store(&intercept)
+}
 
 func (s *simulation) loseAllSteps() {
 	s.interceptSteps(func(call *stepCall) { time.AfterFunc(100*time.Millisecond, call.answerUnknown) })
@@ -91,12 +99,13 @@ func (s *simulation) captureStep(stepType onelogv1.Step_Type) (waitForStep func(
 }
 
 // injectStepFaults loses, delays or repeats percent of the steps and their responses, until healAll.
+// Those are twice that share of the half that it intercepts. The others may be direct calls.
 func (s *simulation) injectStepFaults(percent int) {
 	var mutex sync.Mutex
 	random := rand.New(rand.NewPCG(s.options.seed, 2000))
 	s.interceptSteps(func(call *stepCall) {
 		mutex.Lock()
-		isFaulty, fault := random.IntN(100) < percent, random.IntN(6)
+		isFaulty, fault := random.IntN(100) < 2*percent, random.IntN(6)
 		delay := drawDuration(random, pickOne(random, 10*time.Millisecond, 100*time.Millisecond, 600*time.Millisecond))
 		mutex.Unlock()
 		sendLater := func() { call.send(func(*onelogv1.Response) {}) }
@@ -119,4 +128,5 @@ func (s *simulation) injectStepFaults(percent int) {
 			call.pass()
 		}
 	})
+	s.allowsDirectCalls.Store(true)
 }
