@@ -160,6 +160,7 @@ func (l *Load) Finish(ctx context.Context) *Report {
 	l.recorder.collectSamples(0)
 	report := &Report{
 		Timeline:       l.recorder.summarizeSeconds(),
+		StartUnixMs:    l.origin.UnixMilli(),
 		Phases:         l.recorder.summarizePhases(),
 		Workload:       l.Workload,
 		Rate:           l.Rate,

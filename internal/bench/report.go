@@ -15,6 +15,8 @@ import (
 type Report struct {
 	// The long fields come first, so that the end of the output has the figures.
 	Timeline []Second `json:"timeline,omitempty"`
+	// StartUnixMs is the time at which the timeline starts.
+	StartUnixMs int64 `json:"start_unix_ms"`
 	// Phases includes the warm-up.
 	Phases []Phase `json:"phases,omitempty"`
 
