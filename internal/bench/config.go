@@ -61,6 +61,8 @@ type Config struct {
 	// Each account is preloaded with RecordCount records of RecordSize bytes.
 	RecordCount, RecordSize int
 	TokenTTL                time.Duration
+	// Retention is that of the idempotency keys, if it exceeds TokenTTL. The authorize workload ignores it.
+	Retention time.Duration
 	// HoldTTL is that of the hold workload. ExpiryInterval, unless 0, extends it to the next multiple, so that many holds expire at once.
 	HoldTTL, ExpiryInterval time.Duration
 	// ReturnsBalance makes the debit of a transfer return its result, which must wait for the account's undecided transfers.
@@ -124,6 +126,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.RecordCount, "records", 0, "further records to preload per account; 0 means none, but 20 for scan")
 	flags.IntVar(&c.RecordSize, "record-size", defaultTokenSize, "bytes per preloaded record")
 	flags.DurationVar(&c.TokenTTL, "token-ttl", DefaultTokenTTL, "lifetime of tokens and stored responses")
+	flags.DurationVar(&c.Retention, "retention", 0, "retention of idempotency keys, if it exceeds --token-ttl; authorize ignores it")
 	flags.DurationVar(&c.HoldTTL, "hold-ttl", DefaultHoldTTL, "lifetime of the holds of the hold workload")
 	flags.DurationVar(&c.ExpiryInterval, "expiry-interval", 0, "extends each --hold-ttl to the next multiple of this time, so that many holds expire at once")
 	flags.BoolVar(&c.ReturnsBalance, "return-balance", false, "the debit of a transfer returns the balance, instead of having omit_result")
@@ -223,6 +226,7 @@ func (c Config) checkRanges() error {
 		{"in-flight limit", float64(c.MaxInFlight), 1, maxInFlightLimit},
 		{"generator count", float64(c.GeneratorCount), 1, maxGeneratorCount},
 		{"token TTL in seconds", c.TokenTTL.Seconds(), 0.001, 365 * 86400},
+		{"retention in seconds", c.Retention.Seconds(), 0.001, 365 * 86400},
 		{"hold TTL in seconds", c.HoldTTL.Seconds(), 0.001, 3600},
 		{"expiry interval in seconds", c.ExpiryInterval.Seconds(), 0.001, 3600},
 		{"timeout in seconds", c.Timeout.Seconds(), 0.001, 1800},

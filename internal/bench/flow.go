@@ -117,7 +117,7 @@ func (b *requestBuffer) buildFlowWrite(c *call) {
 }
 
 func (b *requestBuffer) setIdentity(c *call, key []byte) {
-	b.idempotency = onelogv1.Idempotency{Key: key, RetentionMs: uint64(max(c.load.TokenTTL, c.load.Timeout+retentionMargin).Milliseconds())}
+	b.idempotency = onelogv1.Idempotency{Key: key, RetentionMs: uint64(max(c.load.TokenTTL, c.load.Retention, c.load.Timeout+retentionMargin).Milliseconds())}
 	b.request.Idempotency = &b.idempotency
 }
 

@@ -66,6 +66,9 @@ func (b *requestBuffer) buildRequest(c *call) {
 		b.scan = onelogv1.ScanRequest{Prefix: first.Key, Limit: uint32(c.load.RecordCount)}
 		b.request.Operations, b.request.Scan = nil, &b.scan
 	}
+	if c.load.isKeyed && c.kind.isWrite() {
+		b.setRandomIdentity(c)
+	}
 }
 
 func (b *requestBuffer) buildIncrement(c *call) {

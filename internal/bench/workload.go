@@ -44,6 +44,8 @@ const (
 type workload struct {
 	weights            [callKindCount]uint32
 	uniform, singleKey bool
+	// isKeyed gives each write an idempotency key.
+	isKeyed bool
 	// hasFlows makes each arrival a flow from firstStep on, whose steps weights counts.
 	hasFlows  bool
 	firstStep callKind
@@ -61,6 +63,7 @@ var paymentWeights = [callKindCount]uint32{changeBalance: 2, replaceHold: 1, cre
 var workloads = map[string]workload{
 	"payments": {weights: paymentWeights, defaultKeyCount: defaultKeyCount, holdSize: defaultHoldSize, tokenSize: defaultTokenSize},
 	"uniform":  {weights: paymentWeights, defaultKeyCount: defaultKeyCount, holdSize: defaultHoldSize, tokenSize: defaultTokenSize, uniform: true},
+	"keyed":    {weights: paymentWeights, defaultKeyCount: defaultKeyCount, holdSize: defaultHoldSize, tokenSize: defaultTokenSize, isKeyed: true},
 	"read-heavy": {
 		weights:         [callKindCount]uint32{changeBalance: 2, replaceHold: 1, createToken: 1, readBalance: 76},
 		defaultKeyCount: defaultKeyCount, holdSize: defaultHoldSize, tokenSize: defaultTokenSize,
