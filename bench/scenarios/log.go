@@ -85,12 +85,7 @@ func runRestart(r *run) {
 	r.beginPhase(phaseFault)
 	restart := killNode(r, r.targetNodeID)
 	releaseFlushes()
-	requireSuccess(evictDirectory(r.getTargetNode().DataDirectory))
-	r.beginPhase(phaseRecovery)
-	start := time.Now()
-	restart()
-	r.waitUntil("/readyz answers 200", readyInterval, func() bool { return r.nodes.CheckReadiness(r.ctx, r.targetNodeID) == nil })
-	r.addUpperTarget("ready_seconds", time.Since(start).Seconds(), 10)
+	r.restartCold(restart)
 	var replayedCount uint64
 	for _, replica := range r.getNodeStatus(r.targetNodeID).Replicas {
 		replayedCount += replica.ReplayedEntryCount
@@ -104,6 +99,16 @@ func runRestart(r *run) {
 	r.addFigure("replica_count", float64(len(status.Replicas)))
 	r.addFigure("replayed_entry_count", float64(replayedCount))
 	r.addFigure("other_shards_p99_ms", r.Load.GetPhase(phaseRecovery).SubsetWriteLatency.P99)
+}
+
+// restartCold starts the killed target node with its files out of the page cache, and times it until it is ready.
+func (r *run) restartCold(restart func()) {
+	requireSuccess(evictDirectory(r.getTargetNode().DataDirectory))
+	r.beginPhase(phaseRecovery)
+	start := time.Now()
+	restart()
+	r.waitUntil("/readyz answers 200", readyInterval, func() bool { return r.nodes.CheckReadiness(r.ctx, r.targetNodeID) == nil })
+	r.addUpperTarget("ready_seconds", time.Since(start).Seconds(), 10)
 }
 
 // visitFiles opens each regular file under directory for reading and writing.

@@ -39,6 +39,7 @@ var rebuildArguments = []string{"--records=1", "--record-size=1000"}
 var scenarios = []scenario{
 	{"held-flush", "the busiest shard cannot flush, a follower is down, most shards are nearly idle", runHeldFlush, []string{"--duration=10m", "--baseline=30s", "--keys=0"}},
 	{"restart", "SIGKILL with a full replay budget, restart with a cold page cache", runRestart, []string{"--duration=30s"}},
+	{"large-data", "tables of --node-mib outside the page cache, SIGKILL of the leader, and its restart", runLargeData, []string{"--workload=keyed", "--retention=24h", "--duration=1m"}},
 	{"wiped-disk", "a node returns with an empty disk", newRebuild(wipeDisk), rebuildArguments},
 	{"old-disk", "a node returns with an earlier copy of its disk", newRebuild(rollBackDisk), rebuildArguments},
 	{"corrupt-disk", "a node returns with a damaged log", newRebuild(corruptLog), rebuildArguments},
@@ -72,7 +73,7 @@ type options struct {
 	baseline, stepTimeout time.Duration
 	targetNodeID          uint32
 	shardMiB, clientCount int
-	faultCount            int
+	faultCount, nodeMiB   int
 	overload              overloadOptions
 	failsZone             bool
 	keepsData             bool
@@ -108,6 +109,7 @@ func newFlagSet(o *options) *pflag.FlagSet {
 	flags.BoolVar(&o.failsZone, "zone", false, "in a failover scenario, fail the zone of the metadata leader instead of --node")
 	flags.IntVar(&o.faultCount, "faults", 1, "number of times that a failover scenario or stall injects its fault")
 	flags.IntVar(&o.shardMiB, "shard-mib", 4096, "size of the shard in large-shard")
+	flags.IntVar(&o.nodeMiB, "node-mib", 4096, "size of each node's tables in large-data")
 	o.overload.addFlags(flags)
 	flags.BoolVar(&o.keepsData, "keep-data", false, "keep the cluster's directory, which is under TMPDIR")
 	return flags

@@ -13,9 +13,9 @@ import (
 const KeyPrefix = "{bench:"
 
 const (
-	// initialBalance outlasts any run, so only deliberate overdrafts are declined.
-	initialBalance = 1_000_000_000_000
-	overdraft      = 1000 * initialBalance
+	// InitialBalance outlasts any run, so only deliberate overdrafts are declined.
+	InitialBalance = 1_000_000_000_000
+	overdraft      = 1000 * InitialBalance
 	maxAmount      = 100
 	// rankMultiplier is a prime above maxKeyCount, so it permutes the ranks.
 	rankMultiplier = 2654435761

@@ -77,7 +77,7 @@ func BenchmarkGenerator(b *testing.B) {
 	load := &Load{plan: p, origin: time.Now(), dataset: dataset{keyCount: p.KeyCount}, target: Target{Drivers: []Driver{driver}, ShardCount: 1500}}
 	load.model.accounts = make([]account, p.KeyCount)
 	for rank := range load.model.accounts {
-		load.model.accounts[rank].credited = initialBalance
+		load.model.accounts[rank].credited = InitialBalance
 	}
 	load.recorder, err = newRecorder(1500, nil)
 	require.NoError(b, err)

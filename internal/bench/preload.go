@@ -7,7 +7,7 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-var initialBalanceText = []byte(strconv.Itoa(initialBalance))
+var initialBalanceText = []byte(strconv.Itoa(InitialBalance))
 
 // preloadAccounts gives the model the exact start of every balance. If the data
 // exists it is read, and only missing or unusable accounts are written.
@@ -35,7 +35,7 @@ func (l *Load) newAccountRead(index int) batchItem {
 	}
 	return batchItem{newReadRequest(keys...), func(results []*onelogv1.Result) {
 		balance, err := strconv.ParseInt(string(results[0].Value), 10, 64)
-		if err != nil || balance < initialBalance/2 || balance > initialBalance*2 {
+		if err != nil || balance < InitialBalance/2 || balance > InitialBalance*2 {
 			return
 		}
 		if lastRecord >= 0 && (!matchValue(results[1].Value, l.dataset.getRecordStamp(rank, lastRecord), l.RecordSize) ||
@@ -60,6 +60,6 @@ func (l *Load) newAccountWrite(index int) batchItem {
 		addPut(l.dataset.appendRecordKey(newKeyBuffer(), rank, record), fillValue(nil, l.dataset.getRecordStamp(rank, record), l.RecordSize))
 	}
 	return batchItem{&onelogv1.Request{Operations: operations}, func(results []*onelogv1.Result) {
-		l.model.accounts[rank] = account{credited: initialBalance, version: results[0].Version}
+		l.model.accounts[rank] = account{credited: InitialBalance, version: results[0].Version}
 	}}
 }
