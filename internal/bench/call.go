@@ -28,8 +28,10 @@ type callState struct {
 	driver    Driver
 	kind      callKind
 	// isProbe marks a write whose condition must fail.
-	isProbe     bool
-	rank, shard uint32
+	isProbe bool
+	rank    uint32
+	// shard is that of the first operation, and lastShard that of the last.
+	shard, lastShard uint32
 	// stamp is unique, and determines the request's value and random choices.
 	stamp           uint64
 	scheduled, sent time.Duration
@@ -112,6 +114,9 @@ func (p *plan) getTokenSize(stamp uint64) int {
 func (c *call) submitRequest(buffer *requestBuffer) {
 	buffer.buildRequest(c)
 	c.shard = keyspace.GetShard(keyspace.GetSlot(buffer.getKey()), c.load.target.ShardCount)
+	if c.lastShard = c.shard; len(buffer.request.Operations) > 1 {
+		c.lastShard = keyspace.GetShard(keyspace.GetSlot(buffer.request.Operations[len(buffer.request.Operations)-1].Key), c.load.target.ShardCount)
+	}
 	c.driver.Submit(c.ctx, &buffer.request, c.done)
 }
 
@@ -145,6 +150,7 @@ func (c *call) finishRequest(response *onelogv1.Response) {
 		finished:  now,
 		sendDelay: c.sent - c.scheduled,
 		shard:     c.shard,
+		lastShard: c.lastShard,
 		isWrite:   c.kind.isWrite(),
 		result:    result,
 	}

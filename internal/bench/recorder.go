@@ -70,11 +70,11 @@ func (k errorKind) formatKind() string {
 type sample struct {
 	scheduled, finished, sendDelay time.Duration
 	// flowStart is 0 unless the request ends a flow.
-	flowStart time.Duration
-	shard     uint32
-	isWrite   bool
-	result    callResult
-	errorKind errorKind
+	flowStart        time.Duration
+	shard, lastShard uint32
+	isWrite          bool
+	result           callResult
+	errorKind        errorKind
 }
 
 func (s *sample) isError() bool { return s.result >= resultRefused }
@@ -328,7 +328,8 @@ func (r *recorder) collectBuffer(buffer *sampleBuffer) {
 			continue
 		}
 		owner := r.findOwner(s)
-		owner.addScheduled(s, r.inSubset[s.shard])
+		inSubset := r.inSubset[s.shard] && r.inSubset[cmp.Or(s.lastShard, s.shard)]
+		owner.addScheduled(s, inSubset)
 		owner.sendDelays.addLatency(s.sendDelay)
 		if s.isError() {
 			owner.errorCounts[s.errorKind]++
@@ -336,7 +337,7 @@ func (r *recorder) collectBuffer(buffer *sampleBuffer) {
 		if s.flowStart != 0 && s.result != resultRefused {
 			r.findPhase(s.flowStart).flows.addLatency(s.finished - s.flowStart)
 		}
-		r.findSecond(s.scheduled).addScheduled(s, r.inSubset[s.shard])
+		r.findSecond(s.scheduled).addScheduled(s, inSubset)
 		r.findSecond(s.finished).addFinished(s)
 		finishedIn := r.findPhase(s.finished)
 		finishedIn.addFinished(s)

@@ -75,12 +75,14 @@ func (e *Evaluator) needsAdmission(task *Task) bool {
 // admitTask reports whether a task with resolved records may execute now. If not, it sets the obstacle of
 // owner, which is the task or, for an expiry, the one that has found the record.
 func (e *Evaluator) admitTask(task, owner *Task, now uint64, scratch *Scratch) bool {
-	if task.Transaction != nil && !task.Transaction.HasVotes() {
-		owner.obstacle = NeedsVotes
-		return false
-	}
 	if owner.waiter != nil && !owner.waiter.IsQueuedIn(&e.locks) {
 		owner.LeaveQueues()
+	}
+	if task.Transaction != nil && !task.Transaction.HasVotes() {
+		if e.reserveBusyKey(task, now, scratch) {
+			task.obstacle = NeedsVotes
+		}
+		return false
 	}
 	task.listClaims(scratch)
 	isAdmitted := true
@@ -101,6 +103,24 @@ func (e *Evaluator) admitTask(task, owner *Task, now uint64, scratch *Scratch) b
 	}
 	task.isAdmitted = isAdmitted
 	return isAdmitted
+}
+
+// reserveBusyKey takes a transaction without votes, and reports whether it may begin its attempt.
+func (e *Evaluator) reserveBusyKey(task *Task, now uint64, scratch *Scratch) bool {
+	if task.waiter.HasReservation() {
+		return true
+	}
+	if task.LeaveQueues(); e.locks.IsEmpty() {
+		return true
+	}
+	task.listClaims(scratch)
+	for index := range scratch.claims {
+		if claim := &scratch.claims[index]; e.locks.NeedsReservation(claim) {
+			e.locks.RequestReservation(claim.Key, e.blockTask(task, now))
+			return task.waiter.HasReservation()
+		}
+	}
+	return true
 }
 
 // listClaims fills scratch.claims with one claim per key of this shard, in the order of the operations,

@@ -93,7 +93,9 @@ func (s *Shard) suspendTask(task *Task) {
 
 func (s *Shard) beginAttempt(task *Task) {
 	t, l := task.Transaction, s.leader
-	task.LeaveQueues()
+	if !task.GetWaiter().HasReservation() {
+		task.LeaveQueues()
+	}
 	switch {
 	case t.Owner != nil && s.hasWaitedTooLong(task):
 		s.refuseTask(task, request.ReasonKeyLocked, "shard %d has repeated the transaction too often, because of conflicts or changes of leaders")
@@ -103,9 +105,12 @@ func (s *Shard) beginAttempt(task *Task) {
 		if t.Owner == nil {
 			t.Owner, t.Priority = task, lock.NewPriority(s.host.GetClusterTime())
 		}
-		task.fetchCount = 0
+		if waiter := task.GetWaiter(); waiter != nil {
+			t.Priority = waiter.Priority
+		}
+		task.fetchCount, task.voteTickCount = 0, 0
 		if t.HasPartIn(s.host.IsShardSilent) {
-			task.addWaitTicks(longWaitTicks)
+			task.addVoteTicks(longWaitTicks)
 		}
 		l.coordinator.BeginAttempt(t)
 	}
@@ -128,6 +133,14 @@ func (t *Task) addWaitTicks(tickCount uint8) {
 		if observer, ok := t.Sink.(WaitObserver); ok {
 			observer.ObserveLongWait()
 		}
+	}
+}
+
+// addVoteTicks is addWaitTicks for an attempt. A long one loses its reservation, which would pass a failure on to the home's key.
+func (t *Task) addVoteTicks(tickCount uint8) {
+	t.addWaitTicks(tickCount)
+	if t.voteTickCount = min(t.voteTickCount+tickCount, longWaitTicks); t.voteTickCount == longWaitTicks {
+		t.LeaveQueues()
 	}
 }
 
@@ -217,7 +230,7 @@ func (s *Shard) tickTransactions() (isBusy bool) {
 	}
 	for t := range l.coordinator.ListAttempts() {
 		if !t.HasVotes() {
-			t.Owner.(*Task).addWaitTicks(1)
+			t.Owner.(*Task).addVoteTicks(1)
 		}
 		isBusy = true
 	}

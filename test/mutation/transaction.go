@@ -39,6 +39,16 @@ var transactionMutations = []mutation{
 		tests: []testName{nameSimulationTest("TestTransaction_DoesNotPassAWaitingRead")},
 	},
 	{
+		name:         "transaction_holds_other_keys_while_it_waits_for_its_own",
+		replacements: []replacement{{"internal/kv/conflict.go", "e.locks.NeedsReservation(claim) {", "false {"}},
+		tests:        []testName{nameSimulationTest("TestTransaction_WaitsForItsBusyKeyBeforeItHoldsAnother")},
+	},
+	{
+		name:         "reservation_outlasts_a_silent_participant",
+		replacements: []replacement{{"internal/shard/transaction.go", "t.voteTickCount == longWaitTicks {", "false {"}},
+		tests:        []testName{nameSimulationTest("TestTransaction_LosesItsReservationWhileItsParticipantIsSilent")},
+	},
+	{
 		name:         "running_attempt_is_presumed_aborted",
 		replacements: []replacement{{"internal/txn/coordinator.go", "t := c.attempts[query.AttemptId]; t != nil", "t := c.attempts[query.AttemptId]; false"}},
 		tests:        []testName{contentionTest, stepFaultTest},

@@ -165,6 +165,56 @@ func TestTable_ServesTheWaitersOfAKeyInBatches(t *testing.T) {
 	require.True(t, table.IsEmpty())
 }
 
+func (t *testTable) requestReservation(priority rune) *Waiter {
+	waiter := &Waiter{Priority: uint64(priority)}
+	t.RequestReservation([]byte(testKey), waiter)
+	return waiter
+}
+
+func TestTable_AlternatesBetweenBatchesOfReservationsAndOfClaims(t *testing.T) {
+	var table testTable
+	debit := &Claim{Key: []byte(testKey), Mode: Exclusive}
+	require.False(t, table.NeedsReservation(debit))
+	a := table.startRequest('a', Escrow, true, testKey)
+	require.True(t, table.NeedsReservation(debit))
+	b := table.requestReservation('b')
+	e := table.startRequest('e', Escrow, true, testKey)
+	abandoned, g := table.requestReservation('f'), table.requestReservation('g')
+	abandoned.Leave()
+	require.False(t, b.HasReservation())
+	require.Equal(t, "a", table.releaseRequests(a))
+	require.True(t, b.HasReservation() && g.HasReservation())
+	require.Equal(t, []uint64{'b', 'c'}, []uint64{b.Priority, g.Priority})
+
+	h := table.requestReservation('h')
+	i := table.startRequest('i', Escrow, true, testKey)
+	table.startRequest('j', Shared, false, testKey)
+	b.Leave()
+	require.Equal(t, "j", table.releaseRequests())
+	g.Leave()
+	require.Equal(t, "ei", table.releaseRequests())
+	require.False(t, h.HasReservation())
+	require.Empty(t, table.TakeWounded())
+	table.releaseRequests(e, i)
+	require.True(t, h.HasReservation())
+
+	older := table.startRequest('d', Escrow, true, testKey)
+	require.Equal(t, "d", table.releaseRequests(older))
+	h.Leave()
+	table.RetireEntry(0)
+	require.True(t, table.IsEmpty())
+}
+
+func TestTable_AdmitsClaimsAgainOnceNoReservationIsPending(t *testing.T) {
+	var table testTable
+	table.startRequest('a', Escrow, true, testKey)
+	b := table.requestReservation('b')
+	table.startRequest('c', Escrow, true, testKey)
+	require.Equal(t, "a", table.releaseRequests())
+	b.Leave()
+	require.Equal(t, "c", table.releaseRequests())
+}
+
 func TestTable_KeepsEachKeyForARequestThatWaitsForSeveral(t *testing.T) {
 	var table testTable
 	a, c := table.startRequest('a', Escrow, true, "first"), table.startRequest('c', Escrow, true, "second")

@@ -60,7 +60,7 @@ type Holder struct {
 // SetClaims copies claims.
 func (h *Holder) SetClaims(claims []Claim) { h.Claims = append(h.inlineClaims[:0], claims...) }
 
-// keyLock exists while its key has a claim, a waiter, or a release that is not applied.
+// keyLock exists while its key has a claim, a waiter, a reservation, or a release that is not applied.
 type keyLock struct {
 	key string
 	// mode is that of all claims.
@@ -68,7 +68,8 @@ type keyLock struct {
 	claims []*Claim
 	escrow escrow
 	// waiters is ordered by priority. Its first element has not left.
-	waiters []*Waiter
+	waiters      []*Waiter
+	reservations reservations
 	// grantedAt is the Table.clock at which claims last ceased to be empty. changedAt is that of the last event that can end a wait.
 	grantedAt, changedAt uint64
 	// releaseCount counts the elements of Table.releases for this lock.
@@ -162,7 +163,7 @@ func (t *Table) ensureLock(key []byte) *keyLock {
 }
 
 func (t *Table) removeIfUnused(lock *keyLock) {
-	if len(lock.claims) == 0 && len(lock.waiters) == 0 && lock.releaseCount == 0 {
+	if len(lock.claims) == 0 && len(lock.waiters) == 0 && lock.releaseCount == 0 && lock.reservations.isEmpty() {
 		delete(t.locks, lock.key)
 	}
 }

@@ -26,6 +26,9 @@ type Waiter struct {
 	// queuedAt and parkedAt are values of Table.clock. parkedAt is 0 while the request is not parked.
 	queuedAt, parkedAt uint64
 	hasLeft            bool
+	// reserved is nil unless the waiter has requested a reservation. reservedAt is the clock of its grant, or 0.
+	reserved   *keyLock
+	reservedAt uint64
 }
 
 // queue is the part of a Table that orders its waiters.
@@ -46,6 +49,7 @@ func (l *keyLock) hasWaiterBefore(priority uint64) bool {
 }
 
 func (t *Table) markChanged(lock *keyLock) {
+	t.grantReservations(lock)
 	if len(lock.waiters) > 0 {
 		t.clock++
 		lock.changedAt, t.hasChange = t.clock, true
@@ -70,6 +74,9 @@ func (t *Table) isAdmitted(claim *Claim, waiter *Waiter) bool {
 	if lock := t.locks[string(claim.Key)]; lock != nil {
 		joinsBatch := len(lock.claims) > 0 && waiter.table != nil && waiter.queuedAt < lock.grantedAt
 		if lock.conflictsWith(claim) || waiter.Acquires && lock.hasWaiterBefore(waiter.Priority) && !joinsBatch {
+			return false
+		}
+		if waiter.Acquires && lock.reservations.precedes(waiter.Priority) && !joinsBatch {
 			return false
 		}
 	}
@@ -150,6 +157,9 @@ func (w *Waiter) Leave() {
 		}
 		t.removeIfUnused(lock)
 	}
+	if w.reserved != nil {
+		t.endReservation(w)
+	}
 	if w.covers != nil {
 		t.clock++
 		t.ranges, t.rangeLeftAt, t.hasChange = slices.DeleteFunc(t.ranges, func(other *Waiter) bool { return other == w }), t.clock, true
@@ -167,7 +177,7 @@ func (t *Table) TakeReady() []*Waiter {
 	}
 	t.hasChange = false
 	ready := t.TakeParked(func(waiter *Waiter) bool {
-		return waiter.Acquires && t.rangeLeftAt > waiter.parkedAt ||
+		return waiter.reservedAt > waiter.parkedAt || waiter.Acquires && t.rangeLeftAt > waiter.parkedAt ||
 			slices.ContainsFunc(waiter.locks, func(lock *keyLock) bool { return lock.changedAt > waiter.parkedAt })
 	})
 	slices.SortFunc(ready, func(a, b *Waiter) int {
