@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,12 +23,20 @@ func TestTransaction_WaitsForItsBusyKeyBeforeItHoldsAnother(t *testing.T) {
 		waitForFirst := p.startTransferWithBalance(p.homeKey, p.remoteKey, 5)
 		prepare := waitForPrepare()
 		vote := prepare.deliver()
+		var prepareCount atomic.Int32
+		p.interceptSteps(func(call *stepCall) {
+			if call.Type == request.Prepare {
+				prepareCount.Add(1)
+			}
+			call.pass()
+		})
 		waitForSecond := p.startTransferWithBalance(p.remoteKey, p.homeKey, 2)
 		time.Sleep(settleTime)
-		require.Empty(p.t, p.readValue(p.homeKey), "the read has waited for an intent of the second")
+		require.Zero(p.t, prepareCount.Load())
 		prepare.answer(vote)
 		require.EqualValues(p.t, -5, waitForFirst().Results[0].Counter)
 		require.EqualValues(p.t, 3, waitForSecond().Results[0].Counter)
+		require.EqualValues(p.t, 1, prepareCount.Load())
 		p.requireTransferred(3)
 	})
 }
