@@ -121,7 +121,7 @@ func printDevUsage(output io.Writer, cluster *devcluster.Cluster) {
 		shape.NodeCount, shape.ShardCount, shape.ReplicaCount, cluster.GetFilePath())
 	if shape.BasePort != defaultDevBasePort {
 		endpoints := cluster.GetEndpoints()
-		fmt.Fprintf(output, "  export ONELOG_ENDPOINTS=%s\n", strings.Join(endpoints[:min(len(endpoints), 5)], ","))
+		fmt.Fprintf(output, "  export ONELOG_ENDPOINTS=%s ONELOG_CLUSTER_ID=%d\n", strings.Join(endpoints[:min(len(endpoints), 5)], ","), shape.ClusterID)
 	}
 	curl := "curl http"
 	if shape.TLS {

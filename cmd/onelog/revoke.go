@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"crypto/x509"
 	"encoding/pem"
 	"errors"
@@ -10,8 +9,6 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
-
-	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 )
 
 const maxCertificateFileSize = 1 << 20
@@ -82,9 +79,7 @@ func revokeCertificate(command *cobra.Command, flags *clientFlags, certificate *
 		return err
 	}
 	defer admin.Close()
-	plan, err := admin.CallAdmin(command.Context(), func(ctx context.Context, client adminv1.AdminClient) (*adminv1.Plan, error) {
-		return client.RevokeCertificate(ctx, &adminv1.RevokeCertificateRequest{Certificate: certificate.Raw})
-	})
+	plan, err := admin.RevokeCertificate(command.Context(), certificate)
 	if err != nil {
 		return err
 	}

@@ -168,6 +168,24 @@ func (c *Client) callEachNode(ctx context.Context, shardID uint32, call func(add
 	return fmt.Errorf("shard %d has no reachable leader%s: %w", shardID, advice, errors.Join(failures...))
 }
 
+// findLeader checks the nodes of a shard concurrently, until its leader answers. CallLeader then tries the nodes that
+// had not answered last.
+func (c *Client) findLeader(ctx context.Context, shardID uint32) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	topology := c.GetTopology()
+	nodeIDs := topology.Shards[shardID].NodeIds
+	_ = RunAll(len(nodeIDs), func(index int) error {
+		nodeStatus, err := c.checkNode(ctx, topology, planner.FindNode(topology, nodeIDs[index]))
+		if err == nil && slices.ContainsFunc(nodeStatus.Replicas, func(replica *nodev1.ReplicaStatus) bool {
+			return replica.ShardId == shardID && replica.IsLeader
+		}) {
+			cancel()
+		}
+		return nil
+	})
+}
+
 // listMemberNodes returns the nodes in the membership of a node's replica.
 func listMemberNodes(nodeStatus *nodev1.NodeStatus, shardID uint32) (nodeIDs []uint32) {
 	for _, replica := range nodeStatus.Replicas {

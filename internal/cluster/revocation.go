@@ -15,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/internal/format"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/server/security"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -24,6 +25,8 @@ const (
 	revocationFormatVersion = 5
 	// maxRevokedCount keeps the list below 50 kB.
 	maxRevokedCount = 1000
+	// pruningThreshold is the length of the list from which every revocation polls the nodes' clocks.
+	pruningThreshold = 900
 	// revocationMargin keeps an entry after its expiry, for a node whose clock is behind.
 	revocationMargin = 24 * time.Hour
 )
@@ -36,9 +39,24 @@ func (s *adminService) RevokeCertificate(ctx context.Context, request *adminv1.R
 	if err := checkRevokingCaller(ctx, certificate); err != nil {
 		return nil, convertRefusal(err)
 	}
-	var survey *Survey
-	return s.editPlan(ctx, 1, surveyInto(ctx, &survey), func(plan *adminv1.Plan) error {
-		return addRevocation(plan.Topology, survey.Statuses, certificate, time.Now())
+	var statuses map[uint32]*nodev1.NodeStatus
+	inspect := func(connections *Connections, topology *nodev1.Topology) error {
+		// A node that hangs delays a poll by statusTimeout, during which the certificate would stay valid.
+		if security.IsNodeCertificate(certificate) || len(topology.RevokedCertificates) >= pruningThreshold {
+			statuses = pollTopology(ctx, topology, connections.GetStatus).Statuses
+		}
+		return nil
+	}
+	return s.editPlan(ctx, 1, inspect, func(plan *adminv1.Plan) error {
+		return addRevocation(plan.Topology, statuses, certificate, time.Now())
+	})
+}
+
+// RevokeCertificate commits the revocation of certificate, without waiting for a node that hangs.
+func (c *Client) RevokeCertificate(ctx context.Context, certificate *x509.Certificate) (*adminv1.Plan, error) {
+	c.findLeader(ctx, keyspace.MetadataShard)
+	return c.CallAdmin(ctx, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+		return admin.RevokeCertificate(ctx, &adminv1.RevokeCertificateRequest{Certificate: certificate.Raw})
 	})
 }
 
@@ -55,6 +73,7 @@ func checkRevokingCaller(ctx context.Context, certificate *x509.Certificate) err
 }
 
 // addRevocation also removes the entries that have expired by now, and by both clocks of every node that has answered.
+// Without statuses it removes none.
 func addRevocation(topology *nodev1.Topology, statuses map[uint32]*nodev1.NodeStatus, certificate *x509.Certificate, now time.Time) error {
 	fingerprint, name := security.GetFingerprint(certificate), certificate.Subject.CommonName
 	switch version := format.GetVersion(topology); {
@@ -80,7 +99,7 @@ func addRevocation(topology *nodev1.Topology, statuses map[uint32]*nodev1.NodeSt
 		return fmt.Errorf("nodes %v use certificate %q; give them a new one first, or stop them", userIDs, name)
 	}
 	topology.RevokedCertificates = slices.DeleteFunc(topology.RevokedCertificates, func(entry *nodev1.RevokedCertificate) bool {
-		return entry.ExpiresAtMs < earliestMs-revocationMargin.Milliseconds()
+		return len(statuses) > 0 && entry.ExpiresAtMs < earliestMs-revocationMargin.Milliseconds()
 	})
 	if len(topology.RevokedCertificates) >= maxRevokedCount {
 		return fmt.Errorf("%d revoked certificates have not expired yet, which is the limit; replace the CA instead", maxRevokedCount)

@@ -24,6 +24,9 @@ func TestAddRevocation_BoundsTheListAndRemovesOnlyExpiredEntries(t *testing.T) {
 	later := now.Add(2 * revocationMargin)
 	behind := map[uint32]*nodev1.NodeStatus{1: {WallClockMs: later.UnixMilli(), ClusterTimeMs: uint64(now.UnixMilli())}}
 	require.ErrorContains(t, addRevocation(topology, behind, certificate, later), "limit")
-	require.NoError(t, addRevocation(topology, nil, certificate, later))
+	require.ErrorContains(t, addRevocation(topology, nil, certificate, later), "limit")
+	agreeing := map[uint32]*nodev1.NodeStatus{1: {WallClockMs: later.UnixMilli(), ClusterTimeMs: uint64(later.UnixMilli())}}
+	require.ErrorContains(t, addRevocation(topology, agreeing, certificate, now.Add(time.Hour)), "limit")
+	require.NoError(t, addRevocation(topology, agreeing, certificate, later))
 	require.Len(t, topology.RevokedCertificates, 1)
 }

@@ -32,15 +32,24 @@ func BenchmarkIncrements(b *testing.B) {
 	to := newTarget(cluster)
 	verifier := libraries[0].startDriver(b, to)
 	for _, current := range libraries[1:] {
-		for _, load := range []string{"http/1", "http/16", "http/64", "library/1", "library/256", "library/1024"} {
+		loads := []string{"http/1", "http/64", "library/1", "library/256", "library/1024"}
+		if current.driverArgument == "threads" {
+			loads = append(loads, "http/64/one-core", "library/256/one-core")
+		}
+		for _, load := range loads {
 			b.Run(current.name+"/"+load, func(b *testing.B) {
 				runCount++
 				protocol, concurrency, _ := strings.Cut(load, "/")
+				concurrency, isPinned := strings.CutSuffix(concurrency, "/one-core")
 				arguments := []string{current.driverArgument, fmt.Sprint(runCount, ":"), concurrency}
 				if protocol == "http" {
 					arguments = append(arguments, cluster.GetNodes()[findBusiestLeader(b, cluster)-1].HTTPAddress)
 				}
-				output, err := current.newCommand(b, to, "speed", arguments...).CombinedOutput()
+				command := current.newCommand(b, to, "speed", arguments...)
+				if isPinned {
+					command.Path, command.Args = "/usr/bin/taskset", append([]string{"taskset", "--cpu-list", "0"}, command.Args...)
+				}
+				output, err := command.CombinedOutput()
 				require.NoError(b, err, "%s", output)
 				var callCount, total int64
 				var rate, latencyMs float64

@@ -181,3 +181,6 @@ func (l *revocationList) replaceList(topology *nodev1.Topology) map[*trackedConn
 func (c *NodeCredentials) CheckValidity() error {
 	return errors.Join(c.CheckExpiry(), c.revocations.checkCertificate(c.GetCertificate()))
 }
+
+// IsNodeCertificate reports whether a node could run with certificate.
+func IsNodeCertificate(certificate *x509.Certificate) bool { return parsePrincipal(certificate).IsNode }
