@@ -21,6 +21,7 @@ import (
 	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
+	"github.com/dorellpay/onelog/internal/testkit/faultnode"
 )
 
 const healthyPattern = `^Writes work, and no node is at fault; the cluster survives \d node failures?\.$`
@@ -92,6 +93,24 @@ func TestExternalStatusPage_WarnsOfItsPausedNodeAndLinksToAnother(t *testing.T) 
 
 	require.NoError(t, nodes.Resume(1))
 	tab.waitForText("#stale", "^$")
+	tab.waitForVerdict(nodes, cluster.SeverityOK, healthyPattern)
+}
+
+func TestExternalStatusPage_OfAnIsolatedNodeLinksToOneThatServes(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, devcluster.Options{NodeCount: 3, ShardCount: 4, Binary: devtest.BuildPackage(t, faultnode.MainPackage)})
+	nodes.CommandBinary = devtest.BuildBinary(t)
+	tab := openStatusPage(t, nodes, 1)
+	tab.waitForVerdict(nodes, cluster.SeverityOK, healthyPattern)
+	require.NoError(t, faultnode.SetFaults(nodes.Cluster, 1, faultnode.Faults{DropInbound: true, DropOutbound: true, SpareClients: true}))
+	tab.waitForText("#verdict", `^Writes are refused here: node 1 \S+ reaches no other node; the others are down, or serve without it\.$`)
+	tab.saveScreenshot()
+	link, err := tab.page.Eval(`() => Array.from(document.links).find(link => link.checkVisibility() && link.host !== location.host).href`)
+	require.NoError(t, err)
+	require.NoError(t, tab.page.Navigate(link.Value.Str()))
+	tab.waitForVerdict(nodes, cluster.SeverityDegraded, `^Writes work, but node 1 `)
+
+	require.NoError(t, faultnode.SetFaults(nodes.Cluster, 1, faultnode.Faults{}))
 	tab.waitForVerdict(nodes, cluster.SeverityOK, healthyPattern)
 }
 

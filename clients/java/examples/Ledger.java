@@ -16,7 +16,7 @@ import java.util.Set;
 /**
  * A small ledger: a transfer, a hold with a capture, a statement, and an unknown outcome.
  *
- * <p>Usage: Ledger CUSTOMER SHOP. Each write has an idempotency key, so a second run moves no money.
+ * <p>Usage: Ledger [CUSTOMER SHOP]. Each write has an idempotency key, so a second run moves no money.
  */
 public record Ledger(Client client) {
   /** Repeats a transaction until it is applied or declined. An unknown outcome is no failure. */
@@ -55,8 +55,9 @@ public record Ledger(Client client) {
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
-    String customer = "{acct:" + arguments[0] + "}";
-    String shop = "{acct:" + arguments[1] + "}";
+    String[] names = arguments.length > 0 ? arguments : new String[] {"alice", "shop"};
+    String customer = "{acct:" + names[0] + "}";
+    String shop = "{acct:" + names[1] + "}";
     String endpoints = System.getenv().getOrDefault("ONELOG_ENDPOINTS", "127.0.0.1:7401");
     try (Client client = Client.connect(ClientOptions.ofEndpoints(endpoints))) {
       Ledger ledger = new Ledger(client);

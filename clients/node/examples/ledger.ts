@@ -1,7 +1,7 @@
 /**
  * A small ledger: a transfer, a hold with a capture, a statement, and an unknown outcome.
  *
- * Usage: ledger.js CUSTOMER SHOP. Each write has an idempotency key, so a second run moves no money.
+ * Usage: ledger.js [CUSTOMER SHOP]. Each write has an idempotency key, so a second run moves no money.
  */
 
 import { setTimeout as sleep } from "node:timers/promises";
@@ -45,7 +45,7 @@ async function transferMoney(id: string, source: string, destination: string, am
   }
 }
 
-const [customer, shop] = process.argv.slice(2).map((name) => `{acct:${name}}`);
+const [customer, shop] = (process.argv.length > 2 ? process.argv.slice(2) : ["alice", "shop"]).map((name) => `{acct:${name}}`);
 await commitStep("deposit-1", postEntry(customer, 100n, "deposit-1"));
 await transferMoney("transfer-1", customer, shop, 30n);
 await transferMoney("transfer-2", customer, shop, 500n);

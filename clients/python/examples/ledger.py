@@ -1,6 +1,6 @@
 """A small ledger: a transfer, a hold with a capture, a statement, and an unknown outcome.
 
-Usage: ledger.py CUSTOMER SHOP. Each write has an idempotency key, so a second run moves no money.
+Usage: ledger.py [CUSTOMER SHOP]. Each write has an idempotency key, so a second run moves no money.
 """
 
 import os
@@ -42,7 +42,7 @@ def transfer_money(client: Client, transfer_id: str, source: str, destination: s
 
 
 def main() -> None:
-    customer, shop = (f"{{acct:{name}}}" for name in sys.argv[1:])
+    customer, shop = (f"{{acct:{name}}}" for name in sys.argv[1:] or ["alice", "shop"])
     with Client.connect(os.environ.get("ONELOG_ENDPOINTS", "127.0.0.1:7401")) as client:
         commit_step(client, "deposit-1", post_entry(customer, 100, "deposit-1"))
         transfer_money(client, "transfer-1", customer, shop, 30)

@@ -42,7 +42,7 @@ type Faults struct {
 	// DropInbound and DropOutbound lose traffic silently. A connection that lost
 	// data is closed when the fault ends.
 	DropInbound, DropOutbound bool
-	// SpareClients limits the loss to the peer port and to outgoing connections.
+	// SpareClients limits the loss to the peer port and to connections to other nodes.
 	SpareClients bool
 	ClockOffset  time.Duration
 }
@@ -128,7 +128,7 @@ func Install(ctx context.Context, config *daemon.Config) error {
 		}
 	}()
 	config.Node.FS = newFaultFS(config.Node.FS, faults)
-	config.Node.Network = &faultNetwork{config.Node.Network, faults, config.Node.PeerListenAddress}
+	config.Node.Network = &faultNetwork{config.Node.Network, faults, config.Node.PeerListenAddress, config.ClientListenAddress}
 	config.Node.Clock = faultClock{config.Node.Clock, faults}
 	config.Node.HoldFlush = func(shard uint32) bool {
 		state := faults.state.Load()

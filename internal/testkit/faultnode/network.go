@@ -11,23 +11,26 @@ import (
 )
 
 type faultNetwork struct {
-	base        network.Network
-	faults      *injector
-	peerAddress string
+	base   network.Network
+	faults *injector
+	// Both are the node's own.
+	peerAddress, clientAddress string
 }
 
 func isPartitioned(faults *Faults) bool { return faults.DropInbound || faults.DropOutbound }
 
 func (n *faultNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	isOwnClient := address == n.clientAddress
 	// A handshake needs both directions.
-	if !n.faults.waitWhile(isPartitioned, ctx.Done()) {
+	isBlocked := func(faults *Faults) bool { return isPartitioned(faults) && (!isOwnClient || !faults.SpareClients) }
+	if !n.faults.waitWhile(isBlocked, ctx.Done()) {
 		return nil, ctx.Err()
 	}
 	connection, err := n.base.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	return newFaultConnection(connection, n.faults, false), nil
+	return newFaultConnection(connection, n.faults, isOwnClient), nil
 }
 
 func (n *faultNetwork) Listen(ctx context.Context, address string) (net.Listener, error) {
