@@ -32,6 +32,10 @@ The stored topology is not enough for a node that was down: it would accept the 
 under its own. So a node asks the others for their list before it publishes its topology, until half of the nodes have answered, for at most 3 s.
 A node that reaches none continues with the stored list, because the first node of a stopped cluster has to start.
 
+At first every revocation polled all nodes, so one paused node kept a leaked certificate valid for 3 s. The poll only finds the nodes that use a certificate, and the
+clocks for pruning. It now runs only for a node's certificate, or from 900 entries on. The command also lost 3 s if the first node of the metadata group hung, so it
+asks them all at once for the leader. With one node of five paused, another refused the certificate 254 ms after the command's start, and 74 ms after it without a pause (one run each).
+
 ## The log
 
 The first plan logged accepted connections in `VerifyConnection`. A TLS 1.3 server calls that before the client has proved that it has the key, so the

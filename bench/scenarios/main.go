@@ -60,7 +60,6 @@ var scenarios = []scenario{
 	{"overload", "three times the capacity, and then the normal rate", runOverload, []string{"--duration=20s", "--clients=60", "--timeout=2s"}},
 	{"hot-shard", "a second load gives one key 100,000 writes/s, and then saturates it", runHotShard, nil},
 	{"import", "an import runs as fast as the cluster takes it", runImport, nil},
-	{"reconnect", "the two nodes to which all clients are connected are killed", runReconnect, []string{"--clients=9000", "--tls", "--duration=6s"}},
 	{"no-quorum", "some shards lose their majority", runNoQuorum, []string{"--nodes=10", "--shards=334", "--timeout=5s"}},
 	{"feed", "one consumer follows the change feed, without TLS, and later catches up", runFeed, nil},
 	{"clock-jump", "a node's clock jumps a day ahead, and then a day behind", runClockJump, nil},

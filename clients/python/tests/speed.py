@@ -7,16 +7,15 @@ import random
 import statistics
 import sys
 import time
-from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor
 
 import onelog
 
 VARIANT, PREFIX, CONCURRENCY, HTTP_ADDRESS = sys.argv[1], sys.argv[2], int(sys.argv[3]), "".join(sys.argv[4:])
 START_TIME, SECONDS, BODY = time.monotonic() + 2, 3, b'{"delta": 1}'
 END_TIME = START_TIME + SECONDS
-# Beyond this concurrency, one thread calls Client.submit.
+# Beyond this concurrency, one thread submits groups of calls, as docs/develop/python.md shows.
 MAX_THREAD_COUNT = 256
 warmup_latencies: list[float] = []
 latencies: list[float] = []
@@ -43,14 +42,12 @@ def run_threads() -> None:
             client.increment(key, 1, idempotency_key=identity)
 
     def submit_calls() -> None:
-        pending: deque[tuple[float, Future[list[onelog.Record]]]] = deque()
-        while (call_time := time.monotonic()) < END_TIME or pending:
-            if call_time < END_TIME and len(pending) < CONCURRENCY:
-                key, identity = choose_keys()
-                pending.append((call_time, client.submit([onelog.Increment(key, 1)], idempotency_key=identity)))
-            else:
-                pending[0][1].result()
-                record_latency(pending.popleft()[0])
+        while (call_time := time.monotonic()) < END_TIME:
+            calls = (choose_keys() for _ in range(CONCURRENCY))
+            futures = [client.submit([onelog.Increment(key, 1)], idempotency_key=identity) for key, identity in calls]
+            for future in futures:
+                future.result()
+                record_latency(call_time)
 
     def call_http(_: int) -> None:
         connection = http.client.HTTPConnection(HTTP_ADDRESS)
