@@ -55,13 +55,16 @@ func (l *layout) setConcentrated(copyset Copyset) {
 }
 
 // concentrateLeaders gives the shards of each concentrated copyset one preferred
-// leader, so that they share one replication stream. A copyset keeps the leader of most of
+// leader, so that they share one replication stream. It skips pinned shards. A copyset keeps the leader of most of
 // its shards, unless another node would then lead fewer shards than that one does.
 func (l *layout) concentrateLeaders() {
 	var groups [][]uint32
 	for _, copyset := range ListCopysets(&nodev1.Topology{Shards: l.getPlacements()}) {
-		if l.setConcentrated(copyset); copyset.IsConcentrated {
-			groups = append(groups, copyset.ShardIDs)
+		if l.setConcentrated(copyset); !copyset.IsConcentrated {
+			continue
+		}
+		if shards := slices.DeleteFunc(copyset.ShardIDs, l.isIsolated); len(shards) > 0 {
+			groups = append(groups, shards)
 		}
 	}
 	slices.SortStableFunc(groups, func(a, b []uint32) int { return cmp.Compare(len(b), len(a)) })
@@ -103,9 +106,14 @@ func (l *layout) concentrateLeaders() {
 	for index, shards := range groups {
 		for _, shard := range shards {
 			l.setLeader(int(shard), leaders[index])
-			l.hasLeader[shard] = true
+			l.hasLeader[shard], l.isPinned[shard] = true, false
 		}
 	}
+}
+
+// isIsolated reports whether a shard of a concentrated copyset keeps a leader of its own.
+func (l *layout) isIsolated(shard uint32) bool {
+	return l.isPinned[shard] && l.hasLeader[shard] && l.isActive(l.shards[shard][0])
 }
 
 // findMajorityLeader returns the active node that more than half of shards prefer, or -1.

@@ -46,10 +46,15 @@ func BalanceLoad(shards []*nodev1.Placement, shardIDs, nodeIDs []uint32, rates [
 		return false
 	}
 	for _, id := range shardIDs {
-		pinned := shards[id].CloneVT()
-		index := slices.Index(pinned.NodeIds, leaderIDs[id])
-		pinned.NodeIds[0], pinned.NodeIds[index], pinned.IsLeaderPinned = leaderIDs[id], pinned.NodeIds[0], true
-		shards[id] = pinned
+		shards[id] = ReplaceLeader(shards[id], leaderIDs[id], true)
 	}
 	return true
+}
+
+// ReplaceLeader returns a copy of a placement that prefers another of its nodes.
+func ReplaceLeader(current *nodev1.Placement, leaderID uint32, isPinned bool) *nodev1.Placement {
+	next := current.CloneVT()
+	index := slices.Index(next.NodeIds, leaderID)
+	next.NodeIds[0], next.NodeIds[index], next.IsLeaderPinned = leaderID, next.NodeIds[0], isPinned
+	return next
 }

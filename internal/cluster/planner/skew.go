@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,6 +11,14 @@ import (
 
 // balanceInterval separates two changes of one copyset's leaders by request rate (journal/leader-placement.md).
 const balanceInterval = 10 * time.Second
+
+// A copyset that is bound by its calls is not spread. Instead a shard with more than isolationShare of its requests
+// gets a leader of its own, until it has half of that share (journal/direct-calls.md).
+const (
+	isolationShare = 1.0 / 3
+	// minRelievedRate is the request rate of the other shards below which that gains nothing.
+	minRelievedRate = 1000
+)
 
 // shardRates is the request rate of each of a node's replicas, between two polls with replicas.
 type shardRates struct {
@@ -39,16 +48,22 @@ func (r *shardRates) observeStatus(status *nodev1.NodeStatus) {
 	}
 }
 
-// proposeBalance returns the published placements with the leaders of each spread copyset
-// that has a saturated node balanced by request rate, or nil if no leader should change.
+// proposeBalance returns the published placements with the leaders of each spread copyset that has a saturated
+// node balanced by request rate, and those of hot shards isolated. It returns nil if no leader should change.
 func (p *Planner) proposeBalance(now time.Time) []*nodev1.Placement {
 	shards, hasChanged := slices.Clone(p.plan.Topology.Shards), false
 	for index := range p.copysets {
 		state := &p.copysets[index]
 		nodeIDs := p.listFitNodes(state.NodeIDs)
-		isDue := !state.IsConcentrated && now.Sub(state.balancedAt) >= balanceInterval &&
-			slices.ContainsFunc(nodeIDs, func(id uint32) bool { return p.nodes[id].load.isSaturated() })
-		if isDue && placement.BalanceLoad(shards, state.ShardIDs, nodeIDs, p.sumShardRates()) {
+		isChanged := false
+		switch {
+		case now.Sub(state.balancedAt) < balanceInterval:
+		case state.IsConcentrated:
+			isChanged = p.updateIsolation(shards, state, nodeIDs)
+		case slices.ContainsFunc(nodeIDs, func(id uint32) bool { return p.nodes[id].load.isSaturated() }):
+			isChanged = placement.BalanceLoad(shards, state.ShardIDs, nodeIDs, p.sumShardRates())
+		}
+		if isChanged {
 			state.balancedAt, hasChanged = now, true
 		}
 	}
@@ -56,6 +71,37 @@ func (p *Planner) proposeBalance(now time.Time) []*nodev1.Placement {
 		return nil
 	}
 	return shards
+}
+
+// updateIsolation replaces at most one element of shards, and reports whether it has. fitNodeIDs belong to the concentrated copyset.
+func (p *Planner) updateIsolation(shards []*nodev1.Placement, state *copysetState, fitNodeIDs []uint32) (hasChanged bool) {
+	isolatedIndex := slices.IndexFunc(state.ShardIDs, func(id uint32) bool { return shards[id].IsLeaderPinned })
+	sharedIndex := slices.IndexFunc(state.ShardIDs, func(id uint32) bool { return !shards[id].IsLeaderPinned })
+	if sharedIndex < 0 || slices.ContainsFunc(fitNodeIDs, func(id uint32) bool { return p.nodes[id].shardRates.byShard == nil }) {
+		return false
+	}
+	leaderID := shards[state.ShardIDs[sharedIndex]].NodeIds[0]
+	if isolatedIndex < 0 && (p.nodes[leaderID].load.utilization <= fittingUtilization || !p.isBoundByCalls(state.NodeIDs)) {
+		return false
+	}
+	rates, totalRate := p.sumShardRates(), 0.0
+	for _, id := range state.ShardIDs {
+		totalRate += rates[id]
+	}
+	if isolatedIndex >= 0 {
+		id := state.ShardIDs[isolatedIndex]
+		if hasChanged = rates[id] <= totalRate*isolationShare/2 || shards[id].NodeIds[0] == leaderID; hasChanged {
+			shards[id] = placement.ReplaceLeader(shards[id], leaderID, false)
+		}
+		return hasChanged
+	}
+	hotID := slices.MaxFunc(state.ShardIDs, func(a, b uint32) int { return cmp.Compare(rates[a], rates[b]) })
+	targetIDs := slices.DeleteFunc(fitNodeIDs, func(id uint32) bool { return id == leaderID })
+	if hasChanged = rates[hotID] > totalRate*isolationShare && totalRate-rates[hotID] >= minRelievedRate && len(targetIDs) > 0; hasChanged {
+		targetID := slices.MinFunc(targetIDs, func(a, b uint32) int { return cmp.Compare(p.nodes[a].load.utilization, p.nodes[b].load.utilization) })
+		shards[hotID] = placement.ReplaceLeader(shards[hotID], targetID, true)
+	}
+	return hasChanged
 }
 
 // listFitNodes returns those of nodeIDs that may take more load.

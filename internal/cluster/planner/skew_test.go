@@ -1,10 +1,14 @@
 package planner
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/cluster/placement"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // runWithHotShard makes one shard's leader serve 50,000 requests per second, and each other shard's 1,000.
@@ -43,4 +47,37 @@ func TestPlanner_MovesOtherShardsAwayFromAHotOneOnlyIfItSaturatesItsNode(t *test
 		require.Same(t, plan, m.plan)
 	}
 	require.Equal(t, minConcentrationDelay, m.measureConcentrationDelay(planner, modelLoad{}, time.Hour))
+}
+
+func TestPlanner_GivesAHotShardOfALoadOfCallsItsOwnLeaderWhileItIsHot(t *testing.T) {
+	m, planner := newLoadedModel(t, 5)
+	runWithRate := func(hotRate uint64, load modelLoad) {
+		for range 3 * balanceInterval / time.Second {
+			for id := 1; id < len(m.shards); id++ {
+				m.nodes[m.shards[id].leaderID].replicas[uint32(id)].writeCount += map[bool]uint64{true: hotRate, false: 1000}[id == 1]
+			}
+			m.runUnderLoad(planner, time.Second, applyToAll(load))
+		}
+	}
+	callLoad := modelLoad{worker: 0.8, cores: 0.1, requestRate: 40_000, callRate: 20_000}
+	withoutCalls, light := callLoad, callLoad
+	withoutCalls.callRate, light.worker = 0, 0.3
+	runWithRate(15_000, callLoad)
+	runWithRate(50_000, withoutCalls)
+	runWithRate(50_000, light)
+	require.Equal(t, 1, m.countLeaders())
+
+	runWithRate(50_000, callLoad)
+	require.Equal(t, 2, m.countLeaders())
+	require.Zero(t, m.countColocatedShards(1))
+	require.True(t, slices.EqualFunc(m.plan.Topology.Shards, placement.Rebalance(m.plan.Topology), (*nodev1.Placement).EqualVT))
+	// Neither a new planner, which has no rates yet, nor a rate between the two thresholds ends that.
+	plan := m.plan
+	planner = m.startPlanner()
+	runWithRate(15_000, light)
+	require.Same(t, plan, m.plan)
+
+	runWithRate(1000, callLoad)
+	require.Equal(t, 1, m.countLeaders())
+	require.False(t, m.plan.Topology.Shards[1].IsLeaderPinned)
 }
