@@ -18,6 +18,8 @@ const (
 	fingerprintSize      = request.FingerprintSize
 	// initialEntryCapacity fits one typical payment write.
 	initialEntryCapacity = 320
+	// An entry of a busy shard begins with room for the previous one, if that has at most maxInitialEntrySize.
+	maxInitialEntrySize = 32 << 10
 )
 
 // overlayRecord is a proposed record, and the number of its entry.
@@ -43,8 +45,9 @@ type Evaluator struct {
 	overdue        overdueIntents
 
 	// entry is the open entry, or nil.
-	entry   []byte
-	summary pendingSummary
+	entry      []byte
+	summary    pendingSummary
+	sealedSize int
 	// hasLoggedPart proves format version 5, of which the host may not have heard.
 	hasLoggedPart bool
 	time          shardtime.Time
@@ -101,7 +104,7 @@ func NewEvaluator(state *State, host Host) *Evaluator {
 func (e *Evaluator) OpenEntry(now uint64) {
 	if e.entry == nil {
 		setsLag := e.advanceTime(now)
-		e.entry = appendEntryHeader(make([]byte, 0, initialEntryCapacity), &e.time, setsLag)
+		e.entry = appendEntryHeader(make([]byte, 0, max(e.sealedSize+e.sealedSize/4, initialEntryCapacity)), &e.time, setsLag)
 	}
 }
 
@@ -115,7 +118,7 @@ func (e *Evaluator) RequestChecksum() { e.entry[0] |= flagChecksum }
 // the Evaluator must be discarded.
 func (e *Evaluator) SealEntry() []byte {
 	entry := e.entry
-	e.entry, e.summary = nil, pendingSummary{}
+	e.entry, e.summary, e.sealedSize = nil, pendingSummary{}, min(len(entry), maxInitialEntrySize)
 	e.sealedCount++
 	return entry
 }
@@ -203,7 +206,7 @@ func (e *Evaluator) executeRequest(task *Task, scratch *Scratch) *onelogv1.Respo
 		return response
 	}
 	if task.Transaction != nil && task.isWrite && response.Outcome == request.Applied {
-		e.logDecision(task)
+		e.logDecision(task, scratch)
 	}
 	e.logWrites(task, scratch)
 	return response

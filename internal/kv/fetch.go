@@ -8,6 +8,7 @@ import (
 	"github.com/dorellpay/onelog/internal/shardtime"
 	"github.com/dorellpay/onelog/internal/storage/recordcache"
 	"github.com/dorellpay/onelog/internal/txn/lock"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // RecordReader reads encoded records from the engine.
@@ -84,6 +85,7 @@ type Scratch struct {
 	claimIndexes []int
 	// counters backs the values of the increments in writes.
 	counters []byte
+	decision nodev1.Decision
 	// idleCommit is nil, or the memory of the last commit.
 	idleCommit *commitTask
 }

@@ -137,9 +137,10 @@ func (e *Evaluator) UnlockRead(step *onelogv1.Step, now uint64) (hasLasted bool)
 }
 
 // logDecision commits the attempt of a transaction whose operations have all succeeded.
-func (e *Evaluator) logDecision(task *Task) {
+func (e *Evaluator) logDecision(task *Task, scratch *Scratch) {
 	e.beginPart(tagDecision, task.Transaction.GetAttemptID())
-	e.entry = appendMessage(e.entry, task.Transaction.Decide())
+	task.Transaction.Decide(&scratch.decision)
+	e.entry = appendMessage(e.entry, &scratch.decision)
 }
 
 // ForgetDecisions removes decisions in the open entry.

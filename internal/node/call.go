@@ -50,7 +50,7 @@ func (b *callBudget) releaseBytes(target uint32, size int) {
 // pendingCall is a call from Host.Call until the worker has taken its response.
 type pendingCall struct {
 	source *shard.Shard
-	call   *shard.Call
+	call   shard.Call
 	// size is the call's charge for target. budget is nil if it has none.
 	budget *callBudget
 	target uint32
@@ -89,7 +89,7 @@ func (q *callState) initialize(shardCount uint32) {
 }
 
 // Call implements shard.Host. A refusal by this node passes through the inbox too.
-func (w *worker) Call(r *shard.Shard, call *shard.Call) {
+func (w *worker) Call(r *shard.Shard, call shard.Call) {
 	pending := pendingCall{source: r, call: call}
 	encodedSize, failure := w.admitCall(&pending)
 	if failure != nil {
@@ -101,7 +101,7 @@ func (w *worker) Call(r *shard.Shard, call *shard.Call) {
 
 func (w *worker) routeCall(pending pendingCall) {
 	w.store.node.metrics.routedCallCount.Add(1)
-	call, routed := pending.call, &routedCall{pendingCall: pending, worker: w}
+	call, routed := &pending.call, &routedCall{pendingCall: pending, worker: w}
 	w.store.config.SendCall(w.getCallContext(call.Timeout), call.Class, pending.target, call.Request, routed.postResponse)
 }
 
@@ -140,7 +140,7 @@ func (w *worker) resumeCall(pending *pendingCall, response *onelogv1.Response) {
 		pending.budget.releaseBytes(pending.target, pending.size)
 		w.calls.recordResponse(pending.target, response.Error)
 	}
-	pending.source.ResumeCall(pending.call, response)
+	pending.source.ResumeCall(&pending.call, response)
 	w.markShardDirty(pending.source.GetShard())
 }
 

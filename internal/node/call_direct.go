@@ -40,7 +40,7 @@ func isLazyStep(step *onelogv1.Step) bool { return step.GetType() == request.Com
 
 // sendDirectCall reports whether it has taken an admitted call, whose request has encodedSize.
 func (w *worker) sendDirectCall(pending *pendingCall, encodedSize int) (isSent bool) {
-	t, call := &w.calls.direct, pending.call
+	t, call := &w.calls.direct, &pending.call
 	leaderID, mustRoute := t.leaderIDs[pending.target], w.store.config.MustRouteCall
 	if leaderID == 0 || call.Request.Step == nil || pending.size > maxDirectCallSize || mustRoute != nil && mustRoute() {
 		return false

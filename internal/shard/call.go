@@ -38,7 +38,7 @@ func (s *Shard) StartCall(call *Call) {
 		panic(fmt.Sprintf("call of shard %d with class %v and timeout %v, ready leader: %v", s.GetShard(), call.Class, call.Timeout, s.IsReadyLeader()))
 	}
 	call.leadership = s.leader
-	s.host.Call(s, call)
+	s.host.Call(s, *call)
 }
 
 // ResumeCall ends a call after Host.Call.

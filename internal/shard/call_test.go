@@ -11,7 +11,7 @@ import (
 )
 
 // Call leaves the response to the test.
-func (h *testHost) Call(*Shard, *Call) {}
+func (h *testHost) Call(*Shard, Call) {}
 
 func TestResumeCall_DiscardsTheResponseToAnEarlierTerm(t *testing.T) {
 	g, leader := newLedGroup(t)

@@ -97,7 +97,7 @@ func (c *Coordinator) requestVote(t *Transaction, p *part) {
 	if t.isRead {
 		stepType = request.Lock
 	}
-	message := newStep(stepType, p.slot, attemptID, 0)
+	message := t.firstStep.buildStep(stepType, p.slot, attemptID, 0)
 	message.Operations, message.MaxResultSize = p.operations, p.maxResultSize
 	message.Step.SenderSlot, message.Step.Priority = uint32(t.homeSlot), t.Priority
 	c.host.SendStep(request.ClassParticipant, message, func(vote *onelogv1.Response) { c.handleVote(t, p, attemptID, vote) })
@@ -194,7 +194,7 @@ func (c *Coordinator) RecordEvaluation(t *Transaction, entryNumber uint64) {
 		c.abortAttempt(t)
 	default:
 		c.removeAttempt(t)
-		c.addProposedDecision(t.attemptID, t.decision, entryNumber)
+		c.addProposedDecision(t.decision, entryNumber)
 	}
 }
 

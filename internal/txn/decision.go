@@ -21,6 +21,11 @@ type decision struct {
 	isApplied   bool
 	// pendingCount counts the parts whose commit is not acknowledged.
 	pendingCount int
+
+	// These back parts and the first commit, so that a transfer needs one allocation.
+	inlinePointers [1]*nodev1.Decision_Part
+	inlinePart     nodev1.Decision_Part
+	firstStep      stepMessage
 }
 
 func (d *decision) listsIntent(query *onelogv1.Step) bool {
@@ -45,21 +50,19 @@ type decisionTable struct {
 	finishedTicks int
 }
 
-func (t *decisionTable) addDecision(attemptID uint64, logged *nodev1.Decision) *decision {
-	added := &decision{attemptID: attemptID, parts: logged.Parts, pendingCount: len(logged.Parts)}
-	t.decisions[attemptID] = added
+func (t *decisionTable) addDecision(added *decision) *decision {
+	added.pendingCount, t.decisions[added.attemptID] = len(added.parts), added
 	return added
 }
 
-func (t *decisionTable) addProposedDecision(attemptID uint64, logged *nodev1.Decision, entryNumber uint64) {
-	added := t.addDecision(attemptID, logged)
+func (t *decisionTable) addProposedDecision(added *decision, entryNumber uint64) {
 	added.entryNumber = entryNumber
-	t.proposed.Push(added)
+	t.proposed.Push(t.addDecision(added))
 }
 
 // InheritDecision takes over a decision of an earlier term.
 func (c *Coordinator) InheritDecision(logged *nodev1.Decision) {
-	c.sendCommits(c.addDecision(logged.AttemptId, logged))
+	c.sendCommits(c.addDecision(&decision{attemptID: logged.AttemptId, parts: logged.Parts}))
 }
 
 // RetireEntry follows the application of the entry with entryNumber.
@@ -78,7 +81,7 @@ func (c *Coordinator) sendCommits(applied *decision) {
 
 func (c *Coordinator) sendCommit(next commit) {
 	d := next.decision
-	message := newStep(request.Commit, uint16(next.part.Slot), d.attemptID, next.part.IntentId)
+	message := d.firstStep.buildStep(request.Commit, uint16(next.part.Slot), d.attemptID, next.part.IntentId)
 	c.host.SendStep(request.ClassInternal, message, func(response *onelogv1.Response) {
 		if response.Outcome != request.Applied {
 			c.failed = append(c.failed, next)

@@ -77,12 +77,20 @@ type Transaction struct {
 	refusal    *onelogv1.Response
 	// isWounded is set if a request of higher priority waits for the attempt.
 	isWounded bool
-	decision  *nodev1.Decision
+	decision  *decision
+
+	// These back the slices above and the first step, so that a transfer needs one allocation.
+	inlineParts      [1]part
+	inlineRoutes     [2]route
+	inlineOperations [1]*onelogv1.Operation
+	firstStep        stepMessage
 }
 
 // New returns a transaction in which every operation of message belongs to the home, until AddOperation.
 func New(message *onelogv1.Request, homeSlot uint16) *Transaction {
-	return &Transaction{homeSlot: homeSlot, isRead: request.IsRead(message), routes: make([]route, len(message.Operations))}
+	t := &Transaction{homeSlot: homeSlot, isRead: request.IsRead(message)}
+	t.parts, t.routes = t.inlineParts[:0], append(t.inlineRoutes[:0], make([]route, len(message.Operations))...)
+	return t
 }
 
 // AddOperation assigns the operation at index to another shard. The indexes of the calls ascend.
@@ -93,6 +101,9 @@ func (t *Transaction) AddOperation(index int, operation *onelogv1.Operation, slo
 		partIndex, t.parts = len(t.parts), append(t.parts, part{shard: shard, slot: slot})
 	}
 	p := &t.parts[partIndex]
+	if p.operations == nil && partIndex == 0 {
+		p.operations = t.inlineOperations[:0]
+	}
 	t.routes[index], p.operations = route{uint8(partIndex + 1), uint8(len(p.operations))}, append(p.operations, operation)
 }
 
@@ -134,27 +145,40 @@ func (t *Transaction) GetVoteBytes() (size int) {
 	return size
 }
 
-// Decide returns the decision, without its attempt ID, that the open entry gets with the effects of the home.
-func (t *Transaction) Decide() *nodev1.Decision {
-	t.decision = &nodev1.Decision{HomeSlot: uint32(t.homeSlot), Parts: make([]*nodev1.Decision_Part, len(t.parts))}
+// Decide sets logged to the decision, without its attempt ID, that the open entry gets with the effects of the home.
+func (t *Transaction) Decide(logged *nodev1.Decision) {
+	d := &decision{attemptID: t.attemptID}
+	d.parts = d.inlinePointers[:0]
 	for index := range t.parts {
-		p := &t.parts[index]
+		p, decided := &t.parts[index], &d.inlinePart
 		if !t.HasVotes() || p.vote.IntentId == 0 {
 			panic("a transaction commits without an intent of each part")
 		}
-		t.decision.Parts[index] = &nodev1.Decision_Part{Slot: uint32(p.slot), IntentId: p.vote.IntentId}
+		if index > 0 {
+			decided = new(nodev1.Decision_Part)
+		}
+		decided.Slot, decided.IntentId, d.parts = uint32(p.slot), p.vote.IntentId, append(d.parts, decided)
 	}
-	return t.decision
+	t.decision, logged.HomeSlot, logged.Parts = d, uint32(t.homeSlot), d.parts
+}
+
+// stepMessage is the memory of a step.
+type stepMessage struct {
+	request onelogv1.Request
+	step    onelogv1.Step
+}
+
+// buildStep uses m only the first time, because a step must not change before its response.
+func (m *stepMessage) buildStep(stepType onelogv1.Step_Type, slot uint16, attemptID, intentID uint64) *onelogv1.Request {
+	if m.request.Step != nil {
+		m = new(stepMessage)
+	}
+	m.request.Step, m.step.Type, m.step.Slot, m.step.AttemptId, m.step.IntentId = &m.step, stepType, uint32(slot), attemptID, intentID
+	return &m.request
 }
 
 func newStep(stepType onelogv1.Step_Type, slot uint16, attemptID, intentID uint64) *onelogv1.Request {
-	// One allocation serves both.
-	message := &struct {
-		request onelogv1.Request
-		step    onelogv1.Step
-	}{step: onelogv1.Step{Type: stepType, Slot: uint32(slot), AttemptId: attemptID, IntentId: intentID}}
-	message.request.Step = &message.step
-	return &message.request
+	return new(stepMessage).buildStep(stepType, slot, attemptID, intentID)
 }
 
 func ignoreResponse(*onelogv1.Response) {}
