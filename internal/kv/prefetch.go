@@ -14,6 +14,7 @@ func (s *State) PrefetchEntries(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		prefetch.LoadValue(entry)
 	}
+	prefetch.LoadValue(s)
 	prefetch.LoadValue(s.active)
 	size := 0
 	for _, entry := range entries {
@@ -28,6 +29,8 @@ func (s *State) PrefetchEntries(entries []*raftpb.Entry) {
 		for len(hashes) < maxPrefetchCount && reader.readEffect(&next) {
 			if next.tag == tagRecord {
 				hashes = append(hashes, s.active.PrefetchSlot(next.key))
+			} else {
+				s.transactions.prefetchEffect(&next)
 			}
 		}
 	}

@@ -1,8 +1,8 @@
 package kv
 
 import (
+	"cmp"
 	"fmt"
-	"maps"
 	"slices"
 
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -26,11 +26,11 @@ type storedIntent struct {
 // Invariants: its content depends only on the applied entries, so it is flushed, copied and checksummed with the
 // applied state. Its encodings are immutable. An ID is added once, and removed only while it is present.
 type transactionTable struct {
-	intents map[uint64]storedIntent
+	intents attemptTable[storedIntent]
 	// decisions are encoded without their attempt IDs.
-	decisions    map[uint64][]byte
+	decisions    attemptTable[[]byte]
 	decisionSize int
-	// decoded has those of intents that a read has examined. Its messages are immutable.
+	// decoded is nil, or has those of intents that a read has examined. Its messages are immutable.
 	decoded map[uint64]*nodev1.Intent
 	// slab is the unused end of the allocation that has the latest encodings.
 	slab []byte
@@ -47,75 +47,88 @@ func (t *transactionTable) copyEncoding(encoded []byte) (copied []byte) {
 }
 
 func newTransactionTable(applied *nodev1.AppliedState) transactionTable {
-	table := transactionTable{intents: map[uint64]storedIntent{}, decisions: map[uint64][]byte{}, decoded: map[uint64]*nodev1.Intent{}}
+	var table transactionTable
 	for _, intent := range applied.Intents {
-		table.intents[intent.AttemptId] = storedIntent{intent.Id, intent.PreparedAtMs, encodeIntent(intent)}
+		table.intents.addValue(intent.AttemptId, storedIntent{intent.Id, intent.PreparedAtMs, encodeIntent(intent)})
 	}
 	for _, decision := range applied.Decisions {
 		// Marshaling cannot fail.
 		encoded, _ := (&nodev1.Decision{HomeSlot: decision.HomeSlot, Parts: decision.Parts}).MarshalVT()
-		table.decisions[decision.AttemptId], table.decisionSize = encoded, table.decisionSize+storedOverhead+len(encoded)
+		table.decisions.addValue(decision.AttemptId, encoded)
+		table.decisionSize += storedOverhead + len(encoded)
 	}
 	return table
 }
 
+// prefetchEffect prepares applyTransactionEffect, and ignores an effect with another tag.
+func (t *transactionTable) prefetchEffect(next *effect) {
+	switch next.tag {
+	case tagIntent, tagResolution:
+		t.intents.prefetchSlot(next.attemptID)
+	case tagDecision, tagNoDecision:
+		t.decisions.prefetchSlot(next.attemptID)
+	}
+}
+
 // applyTransactionEffect takes an effect with one of the four tags of transactions.
 func (s *State) applyTransactionEffect(next *effect) error {
-	t := &s.transactions
-	previousCount, expectedChange := len(t.intents)+len(t.decisions), 1
+	t, isValid := &s.transactions, false
 	switch next.tag {
 	case tagIntent:
-		t.intents[next.attemptID] = storedIntent{next.lastVersion, s.time.Deadline, t.copyEncoding(next.message)}
+		isValid = t.intents.addValue(next.attemptID, storedIntent{next.lastVersion, s.time.Deadline, t.copyEncoding(next.message)})
 		s.lastVersion = max(s.lastVersion, next.lastVersion)
 	case tagResolution:
-		delete(t.intents, next.attemptID)
-		if expectedChange = -1; len(t.decoded) > 0 {
+		if _, isValid = t.intents.removeValue(next.attemptID); t.decoded != nil {
 			delete(t.decoded, next.attemptID)
 		}
 	case tagDecision:
-		t.decisions[next.attemptID], t.decisionSize = t.copyEncoding(next.message), t.decisionSize+storedOverhead+len(next.message)
+		isValid, t.decisionSize = t.decisions.addValue(next.attemptID, t.copyEncoding(next.message)), t.decisionSize+storedOverhead+len(next.message)
 	default:
-		t.decisionSize, expectedChange = t.decisionSize-storedOverhead-len(t.decisions[next.attemptID]), -1
-		delete(t.decisions, next.attemptID)
+		var encoded []byte
+		encoded, isValid = t.decisions.removeValue(next.attemptID)
+		t.decisionSize -= storedOverhead + len(encoded)
 	}
-	if len(t.intents)+len(t.decisions) != previousCount+expectedChange {
-		return fmt.Errorf("tag %d names attempt %016x, whose presence is %t, expected the opposite", next.tag, next.attemptID, expectedChange > 0)
+	if !isValid {
+		isPresent := next.tag == tagIntent || next.tag == tagDecision
+		return fmt.Errorf("tag %d names attempt %016x, whose presence is %t, expected the opposite", next.tag, next.attemptID, isPresent)
 	}
 	return nil
 }
 
 // ListIntents returns the intents in the same order on every replica.
 func (s *State) ListIntents() (intents []*nodev1.Intent) {
-	for _, attemptID := range slices.Sorted(maps.Keys(s.transactions.intents)) {
-		intents = append(intents, s.transactions.intents[attemptID].decodeIntent(attemptID))
+	for attemptID, stored := range s.transactions.intents.listValues() {
+		intents = append(intents, stored.decodeIntent(attemptID))
 	}
+	slices.SortFunc(intents, func(a, b *nodev1.Intent) int { return cmp.Compare(a.AttemptId, b.AttemptId) })
 	return intents
 }
 
 // ListDecisions returns the decisions in the same order on every replica.
 func (s *State) ListDecisions() (decisions []*nodev1.Decision) {
-	for _, attemptID := range slices.Sorted(maps.Keys(s.transactions.decisions)) {
+	for attemptID, encoded := range s.transactions.decisions.listValues() {
 		decision := &nodev1.Decision{AttemptId: attemptID}
-		err := decision.UnmarshalVT(s.transactions.decisions[attemptID])
+		err := decision.UnmarshalVT(encoded)
 		if err != nil {
 			// Checksums cover every source of a decision.
 			panic(fmt.Sprintf("decode the decision of attempt %016x: %v", attemptID, err))
 		}
 		decisions = append(decisions, decision)
 	}
+	slices.SortFunc(decisions, func(a, b *nodev1.Decision) int { return cmp.Compare(a.AttemptId, b.AttemptId) })
 	return decisions
 }
 
 // GetTransactionCounts returns the numbers of intents and decisions.
 func (s *State) GetTransactionCounts() (intentCount, decisionCount int) {
-	return len(s.transactions.intents), len(s.transactions.decisions)
+	return s.transactions.intents.count, s.transactions.decisions.count
 }
 
 // GetOldestIntent returns nil if there is no intent.
 func (s *State) GetOldestIntent() *nodev1.Intent {
 	var oldest storedIntent
 	var oldestAttemptID uint64
-	for attemptID, stored := range s.transactions.intents {
+	for attemptID, stored := range s.transactions.intents.listValues() {
 		if oldest.id == 0 || stored.id < oldest.id {
 			oldest, oldestAttemptID = stored, attemptID
 		}
@@ -129,7 +142,10 @@ func (s *State) GetOldestIntent() *nodev1.Intent {
 // HasIntentWith reports whether matches accepts a write of any intent.
 func (s *State) HasIntentWith(matches func(*nodev1.Intent_Write) bool) bool {
 	t := &s.transactions
-	for attemptID, stored := range t.intents {
+	if t.decoded == nil && t.intents.count > 0 {
+		t.decoded = map[uint64]*nodev1.Intent{}
+	}
+	for attemptID, stored := range t.intents.listValues() {
 		intent := t.decoded[attemptID]
 		if intent == nil {
 			intent = stored.decodeIntent(attemptID)
@@ -144,7 +160,7 @@ func (s *State) HasIntentWith(matches func(*nodev1.Intent_Write) bool) bool {
 
 // MeetsIntent reports whether an intent may have changed a record that a read or scan would return.
 func (s *State) MeetsIntent(task *Task) bool {
-	if len(s.transactions.intents) == 0 {
+	if s.transactions.intents.count == 0 {
 		return false
 	}
 	covers := task.getKeyFilter()
