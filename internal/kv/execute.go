@@ -12,7 +12,7 @@ import (
 )
 
 // maxResultBytes bounds the values in one response, and so the size of an entry.
-const maxResultBytes = 4 << 20
+const maxResultBytes = request.MaxResultSize
 
 // write is the new record of the key of one operation.
 type write struct {

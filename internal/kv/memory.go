@@ -80,6 +80,9 @@ func (t *Task) ReserveResponse(response *onelogv1.Response) bool {
 	return t.reserveResults(request.GetResultSize(response), 0)
 }
 
+// ReserveVotes covers the votes of a transaction, whose parts have asked for size. The coordinator stops near the limit of the results.
+func (t *Task) ReserveVotes(size int) bool { return t.reserveResults(min(size, maxCopiedBytes), 0) }
+
 // LacksMemory reports whether the task must end with NewMemoryRefusal.
 func (t *Task) LacksMemory() bool { return t.requiredSize != 0 }
 

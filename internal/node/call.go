@@ -169,7 +169,10 @@ func (w *worker) admitCall(pending *pendingCall) (encodedSize int, failure *onel
 	resultSize := len(message.Operations) * request.ResultOverhead
 	if request.MayHaveLargeResults(message) {
 		message.MaxResultSize = max(message.MaxResultSize, request.SmallResultSize)
-		resultSize = int(message.MaxResultSize)
+		// The home of a transaction has reserved what a vote has beyond that.
+		if resultSize = int(message.MaxResultSize); message.Step != nil {
+			resultSize = request.SmallResultSize
+		}
 	}
 	encodedSize = message.SizeVT()
 	// The request is held in both its forms.

@@ -42,7 +42,7 @@ func isLazyStep(step *onelogv1.Step) bool { return step.GetType() == request.Com
 func (w *worker) sendDirectCall(pending *pendingCall, encodedSize int) (isSent bool) {
 	t, call := &w.calls.direct, &pending.call
 	leaderID, mustRoute := t.leaderIDs[pending.target], w.store.config.MustRouteCall
-	if leaderID == 0 || call.Request.Step == nil || pending.size > maxDirectCallSize || mustRoute != nil && mustRoute() {
+	if leaderID == 0 || call.Request.Step == nil || pending.size+int(call.Request.MaxResultSize) > maxDirectCallSize || mustRoute != nil && mustRoute() {
 		return false
 	}
 	channel := w.findChannel(leaderID)

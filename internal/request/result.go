@@ -10,6 +10,8 @@ import (
 const (
 	// ResultOverhead estimates one result apart from its key and value.
 	ResultOverhead = 128
+	// MaxResultSize bounds the keys and values in the results of one request.
+	MaxResultSize = 4 << 20
 	// SmallResultSize is the result size that the charge of every request covers.
 	SmallResultSize = 1 << 10
 	// resultCopyCount copies exist at once: a fetched record and its result, and

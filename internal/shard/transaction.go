@@ -40,6 +40,13 @@ func (s transactionHost) CancelLockWait(t *txn.Transaction) (wasParked bool) {
 	return wasParked
 }
 
+func (s transactionHost) ReserveVotes(t *txn.Transaction, size int) *onelogv1.Response {
+	if task := t.Owner.(*Task); !task.ReserveVotes(size) {
+		return task.NewMemoryRefusal()
+	}
+	return nil
+}
+
 func (s transactionHost) CountAbort() { s.host.CountAbort() }
 
 // beginTransactions follows the creation of the term's evaluator.

@@ -19,6 +19,8 @@ type Host interface {
 	FinishTransaction(t *Transaction, response *onelogv1.Response)
 	// CancelLockWait reports whether a transaction waited for a lock in its home, and hands it to the Coordinator if so.
 	CancelLockWait(t *Transaction) bool
+	// ReserveVotes charges votes of size bytes to a transaction's request. Unless it returns nil, that response ends the request.
+	ReserveVotes(t *Transaction, size int) *onelogv1.Response
 	// CountAbort counts an attempt that is repeated.
 	CountAbort()
 }
@@ -66,11 +68,13 @@ func (c *Coordinator) BeginAttempt(t *Transaction) {
 
 // requestMissingVotes begins a round, or ends the voting. The parts of a large transaction may not fit the budgets of
 // the nodes at once, so one that is refused for overload gets another round if any other has voted in this one.
+// A round takes no further part once the results may exceed their limit. If they do, the home fails without the missing votes.
 func (c *Coordinator) requestMissingVotes(t *Transaction) {
 	t.pendingCount, t.hasNewVote, t.refusal = 0, false, nil
+	resultSize := t.GetVoteBytes()
 	for index := range t.parts {
-		if p := &t.parts[index]; p.vote == nil {
-			t.pendingCount++
+		if p := &t.parts[index]; p.vote == nil && resultSize <= request.MaxResultSize {
+			t.pendingCount, resultSize = t.pendingCount+1, resultSize+int(p.maxResultSize)
 			c.requestVote(t, p)
 		}
 	}
@@ -80,16 +84,29 @@ func (c *Coordinator) requestMissingVotes(t *Transaction) {
 	}
 }
 
-// endStep follows a vote, or a refusal for overload.
+// endStep follows a vote, or a refusal for overload or for the size of the results.
 func (c *Coordinator) endStep(t *Transaction) {
 	switch t.pendingCount--; {
 	case t.pendingCount > 0:
-	case t.hasNewVote:
+	case t.hasNewVote && c.reserveVotes(t):
 		c.requestMissingVotes(t)
 	default:
 		c.abortAttempt(t)
 		c.host.FinishTransaction(t, t.refusal)
 	}
+}
+
+// reserveVotes sets t.refusal if it fails.
+func (c *Coordinator) reserveVotes(t *Transaction) (isReserved bool) {
+	if !t.hasLargeVote {
+		return true
+	}
+	size := 0
+	for index := range t.parts {
+		size += int(t.parts[index].maxResultSize)
+	}
+	t.refusal = c.host.ReserveVotes(t, size)
+	return t.refusal == nil
 }
 
 func (c *Coordinator) requestVote(t *Transaction, p *part) {
@@ -114,8 +131,8 @@ func (c *Coordinator) handleVote(t *Transaction, p *part, attemptID uint64, vote
 		p.vote, t.hasNewVote = vote, true
 		c.endStep(t)
 	case vote.Outcome == request.NotApplied && requiredSize > p.maxResultSize:
-		p.maxResultSize = requiredSize
-		c.requestVote(t, p)
+		p.maxResultSize, t.hasNewVote, t.hasLargeVote = requiredSize, true, true
+		c.endStep(t)
 	case vote.Outcome == request.Unknown && vote.Error.GetCode() != onelogv1.ErrorCode_ERROR_CODE_TIMEOUT:
 		c.repeatAttempt(t)
 	case vote.Outcome == request.NotApplied && vote.Error.GetCode() == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED:

@@ -75,6 +75,8 @@ type Transaction struct {
 	// hasNewVote and refusal describe the present round of requestMissingVotes.
 	hasNewVote bool
 	refusal    *onelogv1.Response
+	// hasLargeVote is set once a part has a maxResultSize.
+	hasLargeVote bool
 	// isWounded is set if a request of higher priority waits for the attempt.
 	isWounded bool
 	decision  *decision
@@ -119,13 +121,15 @@ func (t *Transaction) HasPartIn(matches func(shard uint32) bool) bool {
 func (t *Transaction) GetAttemptID() uint64 { return t.attemptID }
 
 // GetVote returns what another shard has answered to the operation at index: its result, or the response that ends the
-// transaction. Both are nil if a later operation of that shard has failed.
+// transaction. Both are nil if a later operation of that shard has failed, or if the other votes exceed request.MaxResultSize.
 func (t *Transaction) GetVote(index int) (result *onelogv1.Result, failure *onelogv1.Response) {
 	if !t.HasVotes() {
 		panic("a transaction is evaluated without its votes")
 	}
 	route := t.routes[index]
 	switch vote := t.parts[route.partNumber-1].vote; {
+	case vote == nil:
+		return nil, nil
 	case vote.Outcome == request.Applied:
 		return vote.Results[route.position], nil
 	case vote.FailedIndex == uint32(route.position):

@@ -7,6 +7,7 @@ import (
 	"math"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -95,6 +96,25 @@ func TestTransactionAcrossShards(t *testing.T) {
 		reads[0] = client.Get("large0")
 		_, err = goClient.Transact(ctx, reads)
 		require.ErrorIs(t, err, client.ErrTooLarge)
+	})
+
+	t.Run("AnswersConcurrentLargeReadsOrRefusesThemAsTooLarge", func(t *testing.T) {
+		ctx, reads := devtest.NewContext(t), newOperations(func(index int) client.Operation { return client.Get(fmt.Sprint("oversized", index%16)) })
+		for index := range 16 {
+			_, err := goClient.Put(ctx, fmt.Sprint("oversized", index), make([]byte, request.MaxValueSize))
+			require.NoError(t, err)
+		}
+		for operationCount, expected := range map[int]error{4: nil, 6: client.ErrTooLarge, len(reads): client.ErrTooLarge} {
+			errs := make([]error, 12)
+			var group sync.WaitGroup
+			for index := range errs {
+				group.Go(func() { _, errs[index] = goClient.Transact(ctx, reads[:operationCount]) })
+			}
+			group.Wait()
+			for _, err := range errs {
+				require.ErrorIs(t, err, expected, "%d operations", operationCount)
+			}
+		}
 	})
 
 	t.Run("RefusesAStepFromAClient", func(t *testing.T) {
