@@ -72,7 +72,8 @@ func (t *transactionTable) prefetchEffect(next *effect) {
 
 // applyTransactionEffect takes an effect with one of the four tags of transactions.
 func (s *State) applyTransactionEffect(next *effect) error {
-	t, isValid := &s.transactions, false
+	t := &s.transactions
+	var isValid bool
 	switch next.tag {
 	case tagIntent:
 		isValid = t.intents.addValue(next.attemptID, storedIntent{next.lastVersion, s.time.Deadline, t.copyEncoding(next.message)})
