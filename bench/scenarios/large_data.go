@@ -42,7 +42,7 @@ func runLargeData(r *run) {
 	}
 	stopEviction()
 	r.restartCold(restart)
-	r.waitHealthy()
+	r.addFigure("healthy_seconds", r.waitHealthy())
 	r.finishLoad()
 
 	before := r.Load.GetPhase(phaseBefore)

@@ -38,6 +38,28 @@ func (e *Engine) estimateMainSize(span keyspace.Span) (uint64, error) {
 // getMinRewriteGain returns the expired bytes below which no shard is worth the syncs of a rewrite.
 func (e *Engine) getMinRewriteGain() uint64 { return (e.tuning.MinExpiredBytes + 127) / 128 }
 
+// countFlush gives a locked shard its turn for a rewrite one flush before level 0 would need a compaction.
+//
+// That compaction would copy most of a small shard too, but keep its expired records. And all shards of a node
+// would need it in the same round of flushes. Their counts start at different values, so the turns are a steady flow.
+func (e *Engine) countFlush(shard *shard) {
+	shard.flushCount++
+	if shard.flushCount%max(e.tuning.Level0Depth-1, 1) == 0 && shard.unmergedBytes.Load() >= e.tuning.MinTurnSize {
+		shard.hasTurn = true
+		e.scheduler.addExpiryCandidate(shard)
+	}
+}
+
+// takeTurn reports whether a locked shard has its turn, fits into one chunk, and has flushed enough of its size to be worth the copy.
+func (e *Engine) takeTurn(shard *shard) bool {
+	if !shard.hasTurn {
+		return false
+	}
+	shard.hasTurn = false
+	storedBytes, err := e.estimateMainSize(shard.span)
+	return err == nil && storedBytes <= uint64(e.tuning.RewriteChunkSize) && shard.unmergedBytes.Load() > storedBytes/unmergedDivisor
+}
+
 // isRewriteDue applies Tuning.ExpiredPercent, or a twentieth of it on a full disk. Tuning.MinExpiredBytes
 // saves a small shard frequent rewrites, unless it is idle, or so much has expired that they copy little.
 func (e *Engine) isRewriteDue(shard *shard, expiredBytes uint64, isIdle bool) (bool, error) {
@@ -113,7 +135,9 @@ func (e *Engine) reclaimExpired(shard *shard) (hasMore bool, liveShare float64, 
 		shard.histogram.expiredBytes -= discardedBytes
 		isIdle := shard.isIdle
 		shard.isIdle = false
-		if isDue, err := e.isRewriteDue(shard, max(shard.histogram.expiredBytes, shard.overwrittenBytes.Swap(0)), isIdle); !isDue {
+		hasTurn := e.takeTurn(shard)
+		isDue, err := e.isRewriteDue(shard, max(shard.histogram.expiredBytes, shard.overwrittenBytes.Swap(0)), isIdle)
+		if !isDue && !hasTurn {
 			return false, 0, err
 		}
 		shard.startRewrite()
@@ -166,7 +190,7 @@ func (e *Engine) rewriteChunk(shard *shard) error {
 	}
 	writer.paths, progress.nextKey = nil, excise.End
 	if isLast {
-		shard.rewrite, shard.hasMainResults = nil, false
+		shard.rewrite, shard.hasMainResults, shard.flushCount = nil, false, 0
 		shard.unmergedBytes.Store(0)
 		shard.overwrittenBytes.Store(0)
 		shard.discardedBytes.Store(0)

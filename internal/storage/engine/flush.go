@@ -141,6 +141,7 @@ func (e *Engine) IngestFlushes(ctx context.Context, flushes []*StagedFlush) erro
 		staged.shard.mayLackState.Store(false)
 		e.removeUnreadableKeys(staged.shard, staged.request.Table)
 		e.setExpiryState(staged.shard, staged.histogram, staged.request.State)
+		e.countFlush(staged.shard)
 		e.setPosition(staged.request.Span.Shard, staged.request.State)
 	}
 	e.updateStats(func(stats *Stats) {

@@ -12,6 +12,8 @@ import (
 const (
 	// maxPoolSize is about what one round of compactions frees with the default budgets.
 	maxPoolSize = 512 << 20
+	// poolShareDivisor bounds the pool by the size of the live tables.
+	poolShareDivisor = 8
 	// poolExcessDivisor gives the share by which the pool may exceed its limit between two trims.
 	poolExcessDivisor = 8
 	// maxPoolAge bounds how long a pooled file keeps deleted records. It covers the time between two such rounds at peak.
@@ -169,12 +171,12 @@ func (p *filePool) takeUnneededFiles(sizeLimit int64) (paths []string) {
 	return paths
 }
 
-// runPoolTrimmer keeps the pool below the size of the live tables, and empty while space is short.
+// runPoolTrimmer keeps the pool below its share of the live tables, and empty while space is short.
 // Pebble deletes the files that remain at the next Open.
 func (e *Engine) runPoolTrimmer() {
 	for clock.Sleep(e.ctx, poolIdleTime/4) == nil {
 		e.mutex.Lock()
-		sizeLimit := min(int64(e.stats.TableBytes), maxPoolSize)
+		sizeLimit := min(int64(e.stats.TableBytes)/poolShareDivisor, maxPoolSize)
 		e.mutex.Unlock()
 		if e.isShortOfSpace.Load() {
 			sizeLimit = 0

@@ -66,6 +66,9 @@ type shard struct {
 	hasMainResults bool
 	// isIdle lowers the threshold of the next check for a rewrite.
 	isIdle bool
+	// flushCount counts the flushes since the last rewrite, and hasTurn asks the next check for one: see countFlush.
+	flushCount int
+	hasTurn    bool
 	// rewrite is the rewrite in progress, if any.
 	rewrite *rewriteProgress
 	// flushedHashes is not nil during the scan for a filter. It collects the
@@ -130,9 +133,9 @@ func (e *Engine) registerShard(span keyspace.Span) *shard {
 	defer e.mutex.Unlock()
 	entry := e.findShard(span.StateKey)
 	if entry == nil {
-		entry = &shard{span: span, lock: make(chan struct{}, 1)}
-		entry.missBudget.Store(e.tuning.MinMissCount)
 		shards, index := e.searchShards(span.StateKey)
+		entry = &shard{span: span, lock: make(chan struct{}, 1), flushCount: len(shards)}
+		entry.missBudget.Store(e.tuning.MinMissCount)
 		shards = slices.Insert(slices.Clone(shards), index, entry)
 		e.shards.Store(&shards)
 	}

@@ -46,6 +46,8 @@ type Tuning struct {
 	// A shard is rewritten when its expired records reach both limits: see isRewriteDue. The
 	// engine lowers MinExpiredBytes to 1/64 of a small memtable budget.
 	ExpiredPercent, MinExpiredBytes uint64
+	// MinTurnSize is what a shard must have flushed since its last rewrite to get a turn: see countFlush.
+	MinTurnSize uint64
 	// RewriteChunkSize bounds the bytes that a rewrite reads while it blocks
 	// the shard's flush.
 	RewriteChunkSize int
@@ -71,6 +73,7 @@ func GetDefaultTuning() Tuning {
 		Compression:      sstable.MinLZCompression,
 		ExpiredPercent:   20,
 		MinExpiredBytes:  3 << 20,
+		MinTurnSize:      256 << 10,
 		RewriteChunkSize: 16 << 20,
 		MinMissCount:     256,
 		RunFanIn:         12,
