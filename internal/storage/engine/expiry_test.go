@@ -177,3 +177,38 @@ func TestLoadState_IgnoresTheEmptyStateOfAnEarlierRelease(t *testing.T) {
 	require.NoError(t, err)
 	require.Nil(t, state)
 }
+
+func TestRewrite_TakesSmallShardsInTurnAndLeavesNothingToCompact(t *testing.T) {
+	for _, testCase := range []struct {
+		chunkSize      int
+		expectsRewrite bool
+	}{{1 << 20, true}, {1 << 10, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			options := makeOptions(simdisk.New(1), &callbackLog{})
+			options.Tuning.BaseLevelSize = 1 << 20
+			options.Tuning.Level0Depth, options.Tuning.MinTurnSize, options.Tuning.RewriteChunkSize = len(testSpans)+1, 1, testCase.chunkSize
+			engine, err := Open(options)
+			require.NoError(t, err)
+			defer engine.Close()
+			models := make([]shardModel, len(testSpans))
+			for range 4 * options.Tuning.Level0Depth {
+				rewriteCount := 0
+				for index, span := range testSpans {
+					previousBytes, records := engine.GetStats().ExpiryBytes, makeRecords(span, 0, 100, 0)
+					models[index] = models[index].applyRecords(records, 1)
+					require.NoError(t, flushRecords(engine, span, records, models[index]))
+					time.Sleep(time.Minute)
+					if engine.GetStats().ExpiryBytes > previousBytes {
+						rewriteCount++
+					}
+				}
+				require.Equal(t, testCase.expectsRewrite, rewriteCount > 0)
+				require.LessOrEqual(t, rewriteCount, 1)
+			}
+			require.Equal(t, testCase.expectsRewrite, engine.GetStats().CompactionBytes == 0)
+			for index, span := range testSpans {
+				requireModel(t, engine, span, models[index])
+			}
+		})
+	}
+}

@@ -103,7 +103,7 @@ func getFileName(table pebble.SSTableInfo) string { return table.BackingSSTNum.S
 
 // openTable returns a reader of a table file that bypasses the database and its cache. The reader closes the file.
 func (e *Engine) openTable(name string) (*sstable.Reader, checkedFile, error) {
-	return e.openTableThrough(e.fs.openReopenable, name)
+	return e.openTableThrough(e.fs.openPrefetching, name)
 }
 
 func (e *Engine) openTableThrough(open func(string, ...vfs.OpenOption) (vfs.File, error), name string) (*sstable.Reader, checkedFile, error) {

@@ -126,6 +126,7 @@ func (e *Engine) makePebbleOptions() *pebble.Options {
 	for level := range options.TargetFileSizes {
 		options.TargetFileSizes[level] = e.tuning.TableSize
 	}
+	options.Local.ReadaheadConfig = newReadaheadConfig()
 	options.Experimental.CompactionScheduler = e.scheduler
 	options.Experimental.L0CompactionConcurrency = e.tuning.Level0Depth + 2
 	options.Experimental.CompactionDebtConcurrency = math.MaxUint64

@@ -13,7 +13,7 @@ import (
 	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
-// deviceReadSize is the unit in which a whole table file is read without the page cache.
+// deviceReadSize is the unit in which a whole table file is read from the device.
 const deviceReadSize = 256 << 10
 
 // VerifyTables checks every block of a shard's own table files, bypassing the block cache and the page cache, and

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/maphash"
+	"math"
 	"sync"
 	"sync/atomic"
 
@@ -21,6 +22,10 @@ const (
 
 	bucketSize, bucketHeaderSize = 1024, 64
 	maxEntryCount                = 27
+
+	slabBucketCount = 64
+	// reservedNumber marks a position whose bucket is being allocated.
+	reservedNumber = math.MaxUint32
 )
 
 // bucket holds its entries back to back, oldest first. The fields before data fill one cache line.
@@ -45,23 +50,38 @@ func NewOwner() Owner { return Owner(lastOwner.Add(1)) }
 //
 // Get and Add never wait, because a flush may hold a bucket while its thread has no core.
 type Cache struct {
-	// A bucket is allocated with its first entry.
-	buckets []atomic.Pointer[bucket]
-	seed    maphash.Seed
+	// A bucket is allocated with its first entry, as the next one of the slabs. With a pointer
+	// per bucket, each garbage collection would visit them all. numbers start at 1, and are indexed by hash.
+	numbers        []atomic.Uint32
+	slabs          []atomic.Pointer[[slabBucketCount]bucket]
+	allocatedCount atomic.Uint32
+	seed           maphash.Seed
 }
 
 // New returns a cache of about size bytes at most.
 func New(size int64) *Cache {
-	return &Cache{buckets: make([]atomic.Pointer[bucket], max(size/bucketSize, 1)), seed: maphash.MakeSeed()}
+	count := min(max(size/bucketSize, 1), reservedNumber-1)
+	return &Cache{
+		numbers: make([]atomic.Uint32, count), slabs: make([]atomic.Pointer[[slabBucketCount]bucket], count/slabBucketCount+1), seed: maphash.MakeSeed(),
+	}
 }
 
+// locateKey returns nil for a bucket that has no entry yet, unless this call allocates it.
 func (c *Cache) locateKey(key []byte, allocates bool) (_ *bucket, tag uint8) {
 	hash := maphash.Bytes(c.seed, key)
-	pointer := &c.buckets[hash>>32*uint64(len(c.buckets))>>32]
-	if allocates && pointer.Load() == nil {
-		pointer.CompareAndSwap(nil, new(bucket))
+	position := &c.numbers[hash>>32*uint64(len(c.numbers))>>32]
+	number := position.Load()
+	if number == 0 && allocates && position.CompareAndSwap(0, reservedNumber) {
+		number = c.allocatedCount.Add(1)
+		if slab := &c.slabs[number/slabBucketCount]; slab.Load() == nil {
+			slab.CompareAndSwap(nil, new([slabBucketCount]bucket))
+		}
+		position.Store(number)
 	}
-	return pointer.Load(), uint8(hash)
+	if number == 0 || number == reservedNumber {
+		return nil, 0
+	}
+	return &c.slabs[number/slabBucketCount].Load()[number%slabBucketCount], uint8(hash)
 }
 
 // Get appends the encoded record of key to buffer, or returns nil. Unless hasValue, the
@@ -83,7 +103,7 @@ func (c *Cache) Get(buffer []byte, owner Owner, key []byte) (record []byte, hasV
 // Add stores the record that the tables have for key, which no memtable has. Unless
 // hasValue, the record's value has been removed.
 func (c *Cache) Add(owner Owner, key, record []byte, hasValue bool) {
-	if b, tag := c.locateKey(key, true); b.mutex.TryLock() {
+	if b, tag := c.locateKey(key, true); b != nil && b.mutex.TryLock() {
 		b.removeKey(tag, owner, key)
 		b.appendEntry(tag, owner, key, record, hasValue)
 		b.mutex.Unlock()
