@@ -30,6 +30,8 @@ type Call struct {
 	OnResponse func(*onelogv1.Response)
 
 	leadership *leadership
+	// task is nil, or is evaluated after the response.
+	task *Task
 }
 
 // StartCall sends a call without blocking. The replica must be a ready leader.
