@@ -38,29 +38,3 @@ func (s *State) PrefetchEntries(entries []*raftpb.Entry) {
 		s.active.PrefetchEntry(hash)
 	}
 }
-
-// TaskPrefetchDepth is the number of levels of Task.Prefetch.
-const TaskPrefetchDepth = 4
-
-// Prefetch prepares another evaluation of a task. Each level waits for the previous one.
-func (t *Task) Prefetch(level int) {
-	switch level {
-	case 0:
-		prefetch.LoadValue(t.Request)
-		prefetch.LoadValue(t.Transaction)
-		prefetch.LoadSlice(t.lookups)
-	case 1:
-		prefetch.LoadSlice(t.Request.Operations)
-		prefetch.LoadValue(t.Request.Idempotency)
-	case 2:
-		prefetch.LoadSlice(t.Request.Idempotency.GetKey())
-		for _, operation := range t.Request.Operations {
-			prefetch.LoadValue(operation)
-		}
-	default:
-		for _, operation := range t.Request.Operations {
-			prefetch.LoadSlice(operation.Key)
-			prefetch.LoadValue(operation.Min)
-		}
-	}
-}

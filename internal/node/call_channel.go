@@ -10,9 +10,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/mesh"
-	"github.com/dorellpay/onelog/internal/prefetch"
 	"github.com/dorellpay/onelog/internal/rpc"
-	"github.com/dorellpay/onelog/internal/shard"
 	"github.com/dorellpay/onelog/internal/wire"
 )
 
@@ -25,7 +23,6 @@ const (
 	// A connection with unanswered calls is pinged after pingTicks without input, and closed after
 	// silenceTicks. That is about when the other node's peers elect new leaders.
 	pingTicks, silenceTicks = 2, 7
-	prefetchCallCount       = 32
 )
 
 // callFrame is a batch of calls and responses. Without a body it reports that its connection has closed.
@@ -127,10 +124,7 @@ func (w *worker) handleCallFrame(received callFrame, input *inbox) {
 		return
 	}
 	var header wire.CallHeader
-	for decoder, count := wire.NewDecoder(received.body), 0; decoder.Len() > 0; count++ {
-		if count%prefetchCallCount == 0 {
-			w.prefetchCalls(decoder)
-		}
+	for decoder := wire.NewDecoder(received.body); decoder.Len() > 0; {
 		switch message := decoder.ReadCall(&header); {
 		case decoder.Err() != nil:
 			w.store.logger.Error("dropped the rest of a malformed batch of calls", "size", len(received.body))
@@ -139,28 +133,6 @@ func (w *worker) handleCallFrame(received callFrame, input *inbox) {
 			w.handleDirectResponse(channel, header.ID, message)
 		default:
 			w.serveCall(channel, &header, message, input)
-		}
-	}
-}
-
-// prefetchCalls prepares the next prefetchCallCount messages of decoder. Their memory was last used milliseconds ago, often on another core.
-func (w *worker) prefetchCalls(decoder wire.Decoder) {
-	var header wire.CallHeader
-	answered, calls, spare := make([]*directCall, 0, prefetchCallCount), w.calls.direct.calls, w.calls.spare
-	for count := 0; count < prefetchCallCount && decoder.Len() > 0; count++ {
-		switch decoder.ReadCall(&header); {
-		case w.store.getWorkerIndex(header.Shard) != w.index:
-		case header.IsResponse && header.ID>>32 < uint64(len(calls)):
-			answered = append(answered, &calls[header.ID>>32])
-			prefetch.LoadValue(&calls[header.ID>>32])
-		case !header.IsResponse && len(spare) > 0:
-			prefetch.LoadValue(spare[len(spare)-1])
-			spare = spare[:len(spare)-1]
-		}
-	}
-	for level := range shard.CallPrefetchDepth {
-		for _, direct := range answered {
-			direct.call.Prefetch(level)
 		}
 	}
 }

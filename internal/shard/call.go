@@ -30,8 +30,6 @@ type Call struct {
 	OnResponse func(*onelogv1.Response)
 
 	leadership *leadership
-	// task is nil, or is evaluated after the response.
-	task *Task
 }
 
 // StartCall sends a call without blocking. The replica must be a ready leader.

@@ -26,10 +26,6 @@ func (s transactionHost) SendStep(class request.Class, message *onelogv1.Request
 	s.StartCall(&Call{Class: class, Request: message, Timeout: txn.CallTimeout, OnResponse: onResponse})
 }
 
-func (s transactionHost) SendPart(t *txn.Transaction, message *onelogv1.Request, onResponse func(*onelogv1.Response)) {
-	s.StartCall(&Call{Class: request.ClassParticipant, Request: message, Timeout: txn.CallTimeout, OnResponse: onResponse, task: t.Owner.(*Task)})
-}
-
 func (s transactionHost) ResumeTransaction(t *txn.Transaction) { s.startTask(t.Owner.(*Task)) }
 
 func (s transactionHost) FinishTransaction(t *txn.Transaction, response *onelogv1.Response) {

@@ -14,8 +14,6 @@ import (
 // EndAttempt that returns true, until one call of ResumeTransaction or FinishTransaction.
 type Host interface {
 	Caller
-	// SendPart is SendStep for a prepare or lock, after whose response t is evaluated.
-	SendPart(t *Transaction, message *onelogv1.Request, onResponse func(*onelogv1.Response))
 	// ResumeTransaction evaluates a transaction again. Without votes that begins another attempt.
 	ResumeTransaction(t *Transaction)
 	FinishTransaction(t *Transaction, response *onelogv1.Response)
@@ -119,7 +117,7 @@ func (c *Coordinator) requestVote(t *Transaction, p *part) {
 	message := t.firstStep.buildStep(stepType, p.slot, attemptID, 0)
 	message.Operations, message.MaxResultSize = p.operations, p.maxResultSize
 	message.Step.SenderSlot, message.Step.Priority = uint32(t.homeSlot), t.Priority
-	c.host.SendPart(t, message, func(vote *onelogv1.Response) { c.handleVote(t, p, attemptID, vote) })
+	c.host.SendStep(request.ClassParticipant, message, func(vote *onelogv1.Response) { c.handleVote(t, p, attemptID, vote) })
 }
 
 func (c *Coordinator) handleVote(t *Transaction, p *part, attemptID uint64, vote *onelogv1.Response) {
