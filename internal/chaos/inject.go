@@ -13,6 +13,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/devcluster"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -50,6 +51,8 @@ func (i *injector) runFault(ctx context.Context, fault Fault) error {
 		err = i.replaceDisks(ctx, fault)
 	case KindFlipBits:
 		err = i.flipBits(ctx, fault)
+	case KindChangeReplicas:
+		err = errors.Join(i.setReplicaCount(ctx, ReplicaCount-2), i.holdFault(ctx, fault), i.setReplicaCount(ctx, ReplicaCount))
 	default:
 		err = i.stopAndRejoin(ctx, fault)
 	}
@@ -58,6 +61,20 @@ func (i *injector) runFault(ctx context.Context, fault Fault) error {
 		return err
 	}
 	return i.checkRecovery(ctx, fault)
+}
+
+// setReplicaCount returns once every shard has that many replicas.
+func (i *injector) setReplicaCount(ctx context.Context, replicaCount uint32) error {
+	return i.waitUntil(ctx, checkProgress, i.recoveryTimeout, func(ctx context.Context) error {
+		_, err := i.admin.CallAdmin(ctx, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+			return admin.SetReplicaCount(ctx, &adminv1.SetReplicaCountRequest{ReplicaCount: replicaCount})
+		})
+		if err != nil {
+			return err
+		}
+		i.admin.WaitForTopology(ctx)
+		return i.admin.WaitForMoves(ctx, func(cluster.Progress) {})
+	})
 }
 
 // checkRecovery waits for a healthy cluster. A store that was replaced although

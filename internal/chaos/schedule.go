@@ -11,7 +11,7 @@ import (
 // Kind is a kind of fault.
 type Kind string
 
-// The kinds of faults. Only KindKillMajority, KindKillAll, KindFillAllDisks, KindFlipBits and KindSplit affect
+// The kinds of faults. Only KindKillMajority, KindKillAll, KindFillAllDisks, KindFlipBits, KindSplit and KindChangeReplicas affect
 // more than two nodes, and no other fault overlaps the loss of a disk.
 const (
 	KindKill         Kind = "kill"
@@ -27,10 +27,12 @@ const (
 	KindFillDisk     Kind = "fill_disk"
 	KindFillAllDisks Kind = "fill_all_disks"
 	KindFlipBits     Kind = "flip_bits"
+	// KindChangeReplicas removes two replicas of each shard, and adds them again.
+	KindChangeReplicas Kind = "change_replica_count"
 )
 
 // allKinds starts with the kinds that a short run should not miss.
-var allKinds = []Kind{KindKill, KindPartition, KindWipe, KindPause, KindRollBack, KindKillMajority, KindOneWay, KindSplit, KindKillAll, KindTerminate, KindFillDisk, KindFillAllDisks, KindFlipBits}
+var allKinds = []Kind{KindKill, KindPartition, KindWipe, KindPause, KindRollBack, KindKillMajority, KindOneWay, KindSplit, KindKillAll, KindTerminate, KindFillDisk, KindFillAllDisks, KindFlipBits, KindChangeReplicas}
 
 // Fault is one element of a schedule.
 type Fault struct {
@@ -77,7 +79,7 @@ func generateFault(random *rand.Rand, kind Kind, nodeCount int, includesLeader b
 	switch kind {
 	case KindKillMajority:
 		targetCount = nodeCount - 2
-	case KindKillAll, KindFillAllDisks, KindFlipBits, KindSplit:
+	case KindKillAll, KindFillAllDisks, KindFlipBits, KindSplit, KindChangeReplicas:
 		targetCount = nodeCount
 	}
 	fault := Fault{
