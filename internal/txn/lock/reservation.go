@@ -1,9 +1,6 @@
 package lock
 
-import (
-	"fmt"
-	"math/bits"
-)
+import "fmt"
 
 // reservations orders the transactions whose home reads a busy key, as a debit does that returns its balance.
 //
@@ -28,15 +25,7 @@ type reservations struct {
 
 func (r *reservations) isEmpty() bool { return r.pendingCount+r.grantedCount == 0 }
 
-// getBatchPriority raises pendingPriority by 5 ms for each doubling of the batch.
-func (r *reservations) getBatchPriority() uint64 {
-	return r.pendingPriority - uint64(5*(bits.Len(uint(r.pendingCount))-1))<<priorityRandomBits
-}
-
-func (r *reservations) precedes(priority uint64, hasClaims bool) bool {
-	if hasClaims && r.pendingCount > 0 && r.getBatchPriority() < priority {
-		return true
-	}
+func (r *reservations) precedes(priority uint64) bool {
 	return r.pendingCount > 0 && r.pendingPriority < priority || r.grantedCount > 0 && r.grantedPriority < priority
 }
 
@@ -75,7 +64,7 @@ func (t *Table) grantReservations(lock *keyLock) {
 	t.clock++
 	for _, waiter := range r.pending {
 		if !waiter.hasLeft {
-			r.grantedPriority = r.getBatchPriority() + uint64(r.grantedCount)
+			r.grantedPriority = r.pendingPriority + uint64(r.grantedCount)
 			waiter.Priority, waiter.reservedAt, r.grantedCount = r.grantedPriority, t.clock, r.grantedCount+1
 		}
 	}

@@ -76,7 +76,7 @@ func (t *Table) isAdmitted(claim *Claim, waiter *Waiter) bool {
 		if lock.conflictsWith(claim) || waiter.Acquires && lock.hasWaiterBefore(waiter.Priority) && !joinsBatch {
 			return false
 		}
-		if waiter.Acquires && lock.reservations.precedes(waiter.Priority, len(lock.claims) > 0) && !joinsBatch {
+		if waiter.Acquires && lock.reservations.precedes(waiter.Priority) && !joinsBatch {
 			return false
 		}
 	}
