@@ -34,6 +34,8 @@ const (
 	maxWorkerCount = 64
 	// recordCacheDivisor gives the record cache its share of the memory budget.
 	recordCacheDivisor = 8
+	// fixedMemorySize is what a node takes without any data. Its live heap should stay below maxLivePercent of the rest.
+	fixedMemorySize, maxLivePercent = 64 << 20, 85
 )
 
 // Config configures a Node.
@@ -143,6 +145,15 @@ func (c *Config) resolveDefaults() error {
 // GetCacheSize returns the block cache's share of the memory budget. The rest
 // is for the record cache, memtables, clients, queues and the garbage collector.
 func (c *Config) GetCacheSize() int64 { return c.MemoryBudget / 6 }
+
+// getRunFilterBudget returns up to a third of the memory budget. The filters leave room for the other
+// shares that stay full and for garbage, without which the collector would run continuously.
+func (c *Config) getRunFilterBudget() int64 {
+	// A memtable is no larger than about the log of its records.
+	otherShares := c.GetCacheSize() + c.MemoryBudget/recordCacheDivisor + min(c.MemtableBudget, c.LogReplayBudget)
+	remainder := (c.MemoryBudget-fixedMemorySize)/100*maxLivePercent - otherShares
+	return min(max(remainder, c.MemoryBudget/16), c.MemoryBudget/3)
+}
 
 // getQueueLimit returns the bound of each kind of queued bytes: admitted
 // requests, received messages, and appends that are not durable.

@@ -93,7 +93,7 @@ func (c *Config) buildLogOptions(d datadir.Directory) logstore.Options {
 func (c *Config) buildEngineOptions(d datadir.Directory) engine.Options {
 	return engine.Options{
 		FS: c.FS, Directory: d.JoinPath(datadir.TablesName), Logger: c.Logger, CacheSize: c.GetCacheSize(), MaxOpenTableCount: c.MaxOpenTableCount,
-		MemtableBudget: c.MemtableBudget, RunFilterBudget: c.MemoryBudget / 3, Tuning: c.EngineTuning,
+		MemtableBudget: c.MemtableBudget, RunFilterBudget: c.getRunFilterBudget(), Tuning: c.EngineTuning,
 		OnCorruption: func(error) {}, OnFailure: func(error) {},
 	}
 }

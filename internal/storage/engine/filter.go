@@ -19,7 +19,7 @@ const (
 	// lookup of an absent key.
 	scanBytesPerMiss = 8 << 10
 	// filterCacheDivisor gives the key filters their share of Options.CacheSize.
-	filterCacheDivisor = 8
+	filterCacheDivisor = 4
 )
 
 // keyFilter is an in-memory Bloom filter of all main keys of one shard. It rejects
