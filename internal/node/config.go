@@ -35,7 +35,7 @@ const (
 	// recordCacheDivisor gives the record cache its share of the memory budget.
 	recordCacheDivisor = 8
 	// fixedMemorySize is what a node takes without any data. Its live heap should stay below maxLivePercent of the rest.
-	fixedMemorySize, maxLivePercent = 64 << 20, 85
+	fixedMemorySize, maxLivePercent = 96 << 20, 85
 )
 
 // Config configures a Node.
