@@ -105,6 +105,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | time | [Each node stores cluster time](stored-cluster-time.md) | current |
 | time | [Time under wrong clocks](time.md) | current |
 | time | [Every TTL starts at the latest clock](ttl-starts-at-latest-clock.md) | current |
+| transactions | [A transaction waits for its busy key before it holds another](reservations-of-busy-keys.md) | current |
 | transactions | [The home commits last, and only increments without a result share a counter](transactions-across-shards.md) | current |
 | upgrade | [A rolling upgrade starts only from the previous release](one-upgrade-path.md) | current |
 
@@ -126,6 +127,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | performance | [Why the p99 rises after the first minutes](table-writes.md) | current |
 | performance | [Spikes of 50 to 95 ms](tail-spikes.md) | current |
 | performance | [Where the write path's CPU goes](write-path-cpu.md) | current |
+| transactions | [What a transfer costs in the state machine, and five defects](cost-and-defects-of-intents.md) | current |
 
 ## Checks
 

@@ -75,7 +75,7 @@ type Config struct {
 	GeneratorCount int
 	// SendInterval is the shortest sleep of a generator. It is part of the latency.
 	SendInterval time.Duration
-	// SubsetShards get latency figures of their own.
+	// SubsetShards get latency figures of their own. A transfer counts if both its accounts are in them.
 	SubsetShards []uint32
 	// Progress receives a line of text every few seconds.
 	Progress io.Writer
