@@ -48,6 +48,11 @@ func (g *Group) updateThrottledMajority() (hasThrottledFollower bool) {
 	return hasThrottledFollower
 }
 
+// hasUnthrottledFollowerMajority reports whether another leader could commit without this replica.
+func (g *Group) hasUnthrottledFollowerMajority() bool {
+	return hasMajority(g.members, func(voter *member) bool { return voter.id != g.id && !voter.throttled && voter.isLive() })
+}
+
 // hasReserveFor reports whether a full replica takes the entries of an append.
 func (g *Group) hasReserveFor(m *wire.Message) bool {
 	return len(m.Entries) > 0 && !slices.ContainsFunc(m.Entries, func(entry *raftpb.Entry) bool {

@@ -8,8 +8,8 @@ import (
 	"github.com/dorellpay/onelog/internal/wire"
 )
 
-// throttledTicks is how long a leader that cannot flush keeps the leadership. It then waits up to twice as long to get
-// it back. A bulk load throttles every node in turn for shorter times, and moving leaders then only adds load.
+// throttledTicks is how long a leader that cannot flush keeps the leadership while a majority could commit without it.
+// It then waits up to twice as long to get it back. See journal/slow-shared-disk.md.
 const throttledTicks = 3 * stableTicks
 
 const (
@@ -47,6 +47,13 @@ func (g *Group) TransferLeadership(nodeID uint32) error {
 	return nil
 }
 
+// RecordFlushProgress tells a throttled leader that only the load throttles it, which would move with the leadership.
+func (g *Group) RecordFlushProgress() {
+	if g.leader != nil {
+		g.leader.transfer.throttledTicks = 0
+	}
+}
+
 // IsTransferring reports whether a leader must not propose, because it hands its leadership over.
 func (g *Group) IsTransferring() bool { return g.leader != nil && g.leader.transfer.nodeID != 0 }
 
@@ -77,7 +84,8 @@ func (g *Group) tickTransfer() (busy bool) {
 		}
 		return true
 	}
-	if t.throttledTicks++; !g.host.IsThrottled(g) {
+	isThrottled := g.host.IsThrottled(g)
+	if t.throttledTicks++; !isThrottled || !g.hasUnthrottledFollowerMajority() {
 		t.throttledTicks = 0
 	}
 	if t.cooldownTicks > 0 || !g.IsReadyLeader() {
@@ -89,7 +97,7 @@ func (g *Group) tickTransfer() (busy bool) {
 		return true
 	}
 	// The preferred leader may not reach a learner that this one is rebuilding.
-	return g.hasLiveLearner() || g.tickCutLink() || g.tickPreferredMembers() || t.throttledTicks > 0
+	return g.hasLiveLearner() || g.tickCutLink() || g.tickPreferredMembers(isThrottled) || isThrottled
 }
 
 // ReachesAllVoters reports whether this replica has a connection to each voter, and each is fit. One that reaches
@@ -130,7 +138,7 @@ func (g *Group) hasLiveLearner() bool {
 // tickPreferredMembers starts a transfer to the best member that should lead instead of this one,
 // once that is stable, and reports whether any such member is live. In a concentrated copyset those
 // are all members with a better priority, because the successor loses the election of a shard that it lags in.
-func (g *Group) tickPreferredMembers() (isAnyLive bool) {
+func (g *Group) tickPreferredMembers(isThrottled bool) (isAnyLive bool) {
 	ownPriority := g.getPriority(g.id, g.nodeID)
 	bestPriority, spacingTicks := ownPriority, loadedSpacingTicks
 	if g.host.IsLightlyLoaded() {
@@ -146,7 +154,7 @@ func (g *Group) tickPreferredMembers() (isAnyLive bool) {
 		if other.throttled {
 			// The delay is proportional, because a busy node is throttled briefly at many flushes. A tick in which
 			// this node is throttled too does not count, or a load that throttles all replicas would prevent the return.
-			if g.leader.transfer.throttledTicks == 0 {
+			if !isThrottled {
 				other.fitTicks = max(other.fitTicks-2, -2*throttledTicks)
 			}
 			continue

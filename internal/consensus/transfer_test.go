@@ -47,3 +47,19 @@ func TestPreferredMember_LeadsAgainIfTheLeaderIsThrottledAsOften(t *testing.T) {
 	}
 	require.False(t, preferred.throttled)
 }
+
+func TestThrottledLeader_YieldsOnlyToAMajorityThatIsNotThrottled(t *testing.T) {
+	g, leader := newLedGroup(t)
+	g.hosts[1].isThrottled = true
+	follower := leader.findMemberOnNode(3)
+	for tick := range 4 * throttledTicks {
+		follower.throttled = tick%throttledTicks == throttledTicks-1
+		leader.tickTransfer()
+		require.False(t, leader.IsTransferring(), "tick %d", tick)
+	}
+	follower.throttled = false
+	for range throttledTicks {
+		leader.tickTransfer()
+	}
+	require.True(t, leader.IsTransferring())
+}

@@ -120,9 +120,13 @@ func (f *flusher) isLarge(u usage) bool {
 }
 
 func (f *flusher) isOverLimit(hosted *hostedReplica, percent int64) bool {
+	return f.isOverOwnLimit(hosted, percent) || f.total.exceedsPercent(f.totalLimit, percent) && hosted.flush.usage != usage{}
+}
+
+// isOverOwnLimit reports whether a replica exceeds a limit that the flushes of other shards do not relieve.
+func (f *flusher) isOverOwnLimit(hosted *hostedReplica, percent int64) bool {
 	state := &hosted.flush
-	return state.usage.exceedsPercent(f.shardLimit, percent) || (f.total.exceedsPercent(f.totalLimit, percent) && state.usage != usage{}) ||
-		state.isStalled && f.stalled.exceedsPercent(f.totalLimit.divide(2), percent)
+	return state.usage.exceedsPercent(f.shardLimit, percent) || state.isStalled && f.stalled.exceedsPercent(f.totalLimit.divide(2), percent)
 }
 
 func (f *flusher) isUrgent() bool {
@@ -252,6 +256,9 @@ func (w *worker) finishFlushes(flushes []*shardFlush, err error) {
 	}
 	for _, hosted := range w.replicas {
 		f.hasLargeShard = f.hasLargeShard || f.isLarge(hosted.flush.usage)
+		if err == nil && !f.isOverOwnLimit(hosted, throttledPercent) {
+			hosted.RecordFlushProgress()
+		}
 	}
 	w.resumeWaiting()
 }

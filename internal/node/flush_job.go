@@ -19,6 +19,9 @@ const (
 	maxParallelFlushCount = 3
 	// tableTimeout is the time for which a batch waits for one shard's table.
 	tableTimeout = 500 * time.Millisecond
+	// maxIngestDelay ends an ingestion's share of a batch. Only an ingestion frees memtables, so on a slow disk
+	// a whole batch would throttle the worker for longer than writes wait. See journal/slow-shared-disk.md.
+	maxIngestDelay = 250 * time.Millisecond
 	// maxOverdueFlushCount bounds the threads that a worker leaves waiting for a disk that is slow for all shards.
 	maxOverdueFlushCount = 8
 )
@@ -63,13 +66,15 @@ func (w *worker) writeBatch(batch []*shardFlush) {
 		priority.LowerPermanently()
 	}
 	var written []*shardFlush
-	for _, flush := range batch {
+	ingestTime := time.Now().Add(maxIngestDelay)
+	for index, flush := range batch {
 		if w.stageTable(flush, hasLowPriority) {
 			written = append(written, flush)
 		}
-	}
-	if len(written) > 0 {
-		w.ingestTables(written...)
+		if len(written) > 0 && (index == len(batch)-1 || time.Now().After(ingestTime)) {
+			w.ingestTables(written...)
+			written, ingestTime = nil, time.Now().Add(maxIngestDelay)
+		}
 	}
 }
 
