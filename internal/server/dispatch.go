@@ -8,6 +8,8 @@ import (
 
 	"google.golang.org/grpc/credentials"
 
+	"github.com/dorellpay/onelog/internal/eventloop"
+	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/server/security"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -95,11 +97,10 @@ func (s *Server) serveFramed(secured net.Conn, principal *security.Principal, pr
 	if err := s.checkPreamble(preamble); err != nil {
 		return err
 	}
-	loop := s.config.Node.SelectLoop(preamble.Class)
-	if loop == nil || !s.addFramedConnection() {
+	if !s.addFramedConnection() {
 		return errNotServing
 	}
-	socket, err := loop.Attach(secured)
+	loop, socket, err := s.attachConnection(secured, preamble.Class)
 	if err != nil {
 		s.removeFramedConnection()
 		return err
@@ -111,6 +112,18 @@ func (s *Server) serveFramed(secured net.Conn, principal *security.Principal, pr
 	framed.caller.getInputLag = socket.GetInputLag
 	socket.Start(framed)
 	return nil
+}
+
+// attachConnection takes one connection at a time, because the choice of a loop depends on the sockets that each has.
+func (s *Server) attachConnection(secured net.Conn, class request.Class) (*eventloop.Loop, *eventloop.Socket, error) {
+	s.attachMutex.Lock()
+	defer s.attachMutex.Unlock()
+	loop := s.config.Node.SelectLoop(class)
+	if loop == nil {
+		return nil, nil, errNotServing
+	}
+	socket, err := loop.Attach(secured)
+	return loop, socket, err
 }
 
 // addFramedConnection fails once the server drains.

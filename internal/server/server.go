@@ -100,6 +100,9 @@ type Server struct {
 	feedCount   atomic.Int64
 	controllers controllers
 
+	// attachMutex belongs to attachConnection.
+	attachMutex sync.Mutex
+
 	connectionMutex  sync.Mutex
 	connections      map[*clientSocket]*connection
 	connectionClosed chan struct{}
