@@ -40,14 +40,15 @@ type sampler struct {
 	// The remaining fields belong to the sampler's goroutine.
 	counters *nodev1.Load
 	// loops is parallel to sample.workers. Separate client loops are not sampled: spread leaders would multiply their connections.
-	loops                      []sampledLoop
-	machineBusyTime            time.Duration
-	sentBytes                  uint64
-	readerBusyTime, fetchCount int64
-	peaks                      latencyPeaks
-	sample                     loadSample
-	saturation                 saturationDetector
-	slowness                   slownessDetector
+	loops []sampledLoop
+	// machineBusyTime was read machineSampleAge ago.
+	machineBusyTime, machineSampleAge time.Duration
+	sentBytes                         uint64
+	readerBusyTime, fetchCount        int64
+	peaks                             latencyPeaks
+	sample                            loadSample
+	saturation                        saturationDetector
+	slowness                          slownessDetector
 }
 
 // sampledLoop holds a loop's counters at the last sample.
@@ -103,7 +104,7 @@ func (s *sampler) run(ctx context.Context) {
 			s.OnSaturation()
 		}
 		report, peerReports := s.compareLatencies()
-		if s.saturation.backlogTime > 0 || report.isSlow || float64(s.sample.requestCount) > minActiveRate*s.sample.duration.Seconds()+1 {
+		if s.saturation.backlogTime > 0 || report.isSlow || s.sample.hasRequests() {
 			loadedUntil = time.Now().Add(reportLifetime)
 		}
 		interval, report.needsReports = idleSampleInterval, time.Now().Before(loadedUntil)
@@ -164,12 +165,7 @@ func (s *sampler) takeSample(duration, interval time.Duration) {
 		s.loops[index], sample.workers[index].utilization = next, float64(next.busyTime-last.busyTime)/float64(duration)
 		sample.workers[index].socketBacklog = float64(next.backlogTime-last.backlogTime) / float64(duration)
 	}
-	// An idle node skips the cost of reading the machine's counters.
-	previousBusyTime := s.machineBusyTime
-	if getBusyTime := s.GetMachineBusyTime; getBusyTime != nil && interval != idleSampleInterval {
-		s.machineBusyTime = getBusyTime()
-	}
-	sample.hasSpareCores = float64(s.machineBusyTime-previousBusyTime) < lightMachineUtilization*float64(duration)
+	s.sampleMachine(interval == idleSampleInterval)
 	for index, w := range s.Workers {
 		worker := &sample.workers[index]
 		w.isLightlyLoaded.Store(sample.hasSpareCores && worker.utilization < backlogUtilization)
@@ -177,6 +173,21 @@ func (s *sampler) takeSample(duration, interval time.Duration) {
 		if delay := w.queueDelay.takeMean(); delay > 0 || worker.utilization <= backlogUtilization {
 			worker.queueDelay = delay
 		}
+	}
+}
+
+// sampleMachine updates hasSpareCores. Reading the machine's counters takes about 0.5 ms, so an idle
+// node skips it, and one that only follows does it once per idleSampleInterval.
+func (s *sampler) sampleMachine(isIdle bool) {
+	sample := &s.sample
+	s.machineSampleAge += sample.duration
+	switch {
+	case isIdle || s.GetMachineBusyTime == nil:
+		sample.hasSpareCores = true
+	case sample.hasRequests() || s.machineSampleAge >= idleSampleInterval:
+		busyTime := s.GetMachineBusyTime()
+		sample.hasSpareCores = float64(busyTime-s.machineBusyTime) < lightMachineUtilization*float64(s.machineSampleAge)
+		s.machineBusyTime, s.machineSampleAge = busyTime, 0
 	}
 }
 

@@ -62,6 +62,11 @@ type loadSample struct {
 	hasSpareCores           bool
 }
 
+// hasRequests reports whether the node serves more than the controller's requests.
+func (s *loadSample) hasRequests() bool {
+	return float64(s.requestCount) > minActiveRate*s.duration.Seconds()+1
+}
+
 // isDescheduled reports whether something other than its own work delayed the process.
 func (s *loadSample) isDescheduled() bool {
 	return s.schedulingDelay > maxSchedulingDelay && s.coreUtilization < backlogUtilization

@@ -109,6 +109,16 @@ func (b *Batch) GetSize() int64 { return int64(b.bodySize + len(b.records)*typic
 // IsEmpty reports whether the batch has no records.
 func (b *Batch) IsEmpty() bool { return len(b.records) == 0 }
 
+// takeRecords appends the records of other, which the caller must then clear. An empty batch exchanges its buffers instead.
+func (b *Batch) takeRecords(other *Batch) {
+	if b.IsEmpty() {
+		*b, *other = *other, *b
+		return
+	}
+	b.records, b.bodies = append(b.records, other.records...), append(b.bodies, other.bodies...)
+	b.sharedEntries, b.bodySize = append(b.sharedEntries, other.sharedEntries...), b.bodySize+other.bodySize
+}
+
 func (b *Batch) addNodeState(state []byte) {
 	b.records = append(b.records, record{kind: kindNodeState, bodySize: len(state)})
 	b.bodies = append(b.bodies, state...)

@@ -31,11 +31,12 @@ type zeroFill struct {
 
 // getFillLimit returns how much of a new segment is due. While the writer has a spare, the fill keeps
 // pace with the active segment and ends with four fifths of it, because a burst would delay the syncs.
+// With large frames it writes no zeros, and so ends at once.
 func (m *maintainer) getFillLimit() int64 {
 	s := m.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.index.segments) == 0 || m.lastPreparedSequence <= s.index.getActiveSegment().sequence {
+	if len(s.index.segments) == 0 || m.lastPreparedSequence <= s.index.getActiveSegment().sequence || s.meanFrameSize > syncMetadataSize {
 		return s.options.SegmentSize
 	}
 	return min(zeroFillSize+s.index.getActiveSegment().dataSize*5/4, s.options.SegmentSize)

@@ -63,9 +63,7 @@ func (q *queue) addBatch(batch *Batch, loop AsyncWriter) {
 			q.hasNodeState = false
 		}
 		batch.records[len(batch.records)-1].ticket = q.lastTicket
-		q.pending.records = append(q.pending.records, batch.records...)
-		q.pending.bodies = append(q.pending.bodies, batch.bodies...)
-		q.pending.sharedEntries = append(q.pending.sharedEntries, batch.sharedEntries...)
+		q.pending.takeRecords(batch)
 		q.pendingLoop = loop
 	}
 	batch.clear()
