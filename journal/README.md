@@ -73,6 +73,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | performance | [The load generator](load-generator.md) | current |
 | performance | [Driving the peers](peer-benchmarks.md) | current |
 | performance | [The services workload](services-workload.md) | current |
+| performance | [A disk that is slow for all nodes moves no leader](slow-shared-disk.md) | current |
 | recovery | [Recovery from a lost majority](recover.md) | current |
 | recovery | [`recover` no longer declares a silent node lost](smaller-recover.md) | current |
 | recovery | [`on_expiry` and presumed abort wait while the data may be incomplete](suspended-expiry.md) | current |
