@@ -17,6 +17,8 @@ const (
 	formatVersion = 1
 	// maxBootCount is the length of the boot history. It fits in one block.
 	maxBootCount = 200
+	// maxStoredReaderCount IDs fit in the rest of that block.
+	maxStoredReaderCount = 48
 )
 
 // control says which files make up the log.
@@ -32,8 +34,10 @@ type control struct {
 	durableFrameNumber uint64
 	// boots have consecutive numbers. Offset is final in all but the last.
 	boots []Position
-	// tailLoss is last, where an earlier release has written a zero and reads nothing.
+	// tailLoss and readerIDs are last, where an earlier release has written zeros and reads nothing.
 	tailLoss TailLoss
+	// readerIDs name the external readers for which the next boot retains the log.
+	readerIDs []uint64
 }
 
 // getSalt returns the value that marks the frames and footer of one use of a
@@ -70,7 +74,10 @@ func encodeControl(c *control, generation uint64) []byte {
 		}
 		fields = binary.AppendUvarint(binary.LittleEndian.AppendUint64(fields, boot.BootID), boot.Offset)
 	}
-	block[len(fields)] = byte(c.tailLoss)
+	fields = append(fields, byte(c.tailLoss), byte(len(c.readerIDs)))
+	for _, readerID := range c.readerIDs {
+		fields = binary.LittleEndian.AppendUint64(fields, readerID)
+	}
 	binary.LittleEndian.PutUint32(block, disk.UpdateChecksum(0, block[4:]))
 	return block
 }
@@ -96,6 +103,9 @@ func decodeControl(block []byte) (c *control, generation uint64, err error) {
 		c.boots = append(c.boots, Position{BootNumber: bootNumber, BootID: decoder.ReadUint64(), Offset: decoder.ReadUvarint()})
 	}
 	c.tailLoss = TailLoss(decoder.ReadUint8())
+	for range decoder.ReadUint8() {
+		c.readerIDs = append(c.readerIDs, decoder.ReadUint64())
+	}
 	if decoder.Err() != nil || c.tailLoss > TailLossCertain || len(c.boots) > maxBootCount ||
 		c.firstSequence == 0 || c.firstSequence > max(1, c.sealedSequence) || c.sealedSequence >= max(1, c.lastSequence) {
 		return nil, 0, fmt.Errorf("invalid fields: %w", disk.ErrCorrupt)

@@ -280,7 +280,7 @@ func (m *maintainer) deleteObsoleteFiles() error {
 }
 
 func (m *maintainer) commitControl() error {
-	if !m.isControlDirty && m.control.tailLoss == m.store.GetTailLoss() {
+	if !m.isControlDirty && m.control.tailLoss == m.store.GetTailLoss() && !m.store.hasChangedReaders.Load() {
 		return nil
 	}
 	return m.writeControl()
@@ -290,6 +290,7 @@ func (m *maintainer) writeControl() error {
 	s := m.store
 	s.mutex.Lock()
 	m.control.durableFrameNumber, m.control.movedFileCount = s.index.frameNumber, 0
+	m.control.readerIDs, m.isControlDirty = s.takeReaderIDs(), true
 	for _, moved := range s.index.movedSegments {
 		if moved.isDropped {
 			m.control.movedFileCount++

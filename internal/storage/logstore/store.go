@@ -64,6 +64,8 @@ type Store struct {
 	// currentShards have no replica that lags.
 	currentShards map[uint32]bool
 	readers       map[uint64]externalReader
+	// hasChangedReaders is set while the control file lacks a change of the readers' IDs.
+	hasChangedReaders atomic.Bool
 	// purgeSequence is the last segment that Purge has to delete.
 	purgeSequence uint64
 	// appendLimit bounds the headroom: see LimitAppends.
@@ -123,7 +125,7 @@ func openStore(options Options) (*Store, error) {
 	r.control.startBoot(r.shardFrameNumber)
 	s := &Store{
 		options: options, directory: d, index: r.logIndex, currentShards: map[uint32]bool{}, appendLimit: math.MaxInt64,
-		readers:       map[uint64]externalReader{},
+		readers:       restoreReaders(r.control.readerIDs),
 		initialShards: r.copyShardLogs(), initialNodeState: r.nodeState, boots: r.control.boots,
 		spares:  make(chan *segment, max(spareSegmentCount, len(r.spares))),
 		closing: make(chan struct{}), failed: make(chan struct{}), writerDone: make(chan struct{}),
