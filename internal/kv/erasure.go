@@ -82,6 +82,9 @@ func (s *State) GetErasureEnd() uint64 { return s.erasureEndMs }
 // IsErasing reports whether the task has a key of a partition whose erasure has not been applied completely.
 func (s *State) IsErasing(task *Task) bool { return s.erasures.containsRequest(task.Request) }
 
+// HasErasure reports whether an erasure has been evaluated, and has not been applied completely.
+func (e *Evaluator) HasErasure() bool { return len(e.erasures) > 0 || len(e.state.erasures) > 0 }
+
 // MustAwaitErasure reports whether the task cannot be evaluated before an erasure has ended.
 func (e *Evaluator) MustAwaitErasure(task *Task) bool {
 	return e.erasures.containsRequest(task.Request) || len(e.erasures) >= maxErasureCount && request.IsErase(task.Request)

@@ -24,6 +24,7 @@ import (
 type Cut struct {
 	// HasPartialTransactions is false if, at BeginCut, every decision in the log had all its parts committed. Those are
 	// then in the cut, by the first invariant. If that holds for all shards, the cut has each transaction whole or not at all.
+	// An erasure that has not ended sets it too, because its steps are separate entries.
 	HasPartialTransactions bool
 
 	leadership *leadership
@@ -43,7 +44,7 @@ func (s *Shard) BeginCut() (*Cut, error) {
 	}
 	s.proposeEntry()
 	s.leader.holdCount++
-	return &Cut{HasPartialTransactions: s.hasOpenDecisions(), leadership: s.leader, isHolding: true, lastIndex: s.GetLastIndex()}, nil
+	return &Cut{HasPartialTransactions: s.hasPartialRequests(), leadership: s.leader, isHolding: true, lastIndex: s.GetLastIndex()}, nil
 }
 
 // ReleaseHold starts the writes that wait for cut. It is idempotent.

@@ -1,9 +1,13 @@
 package shard
 
-import "slices"
+import (
+	"slices"
 
-// DecisionHold precedes a Cut that should have only whole transactions. The leader proposes no decision until
-// ReleaseDecisions, so that the other shards can log their parts of the earlier ones. All other writes go on.
+	"github.com/dorellpay/onelog/internal/request"
+)
+
+// DecisionHold precedes a Cut that should have only whole transactions. The leader proposes no decision and begins no erasure
+// until ReleaseDecisions, so that the earlier ones can log their remaining parts. All other writes go on.
 //
 // It only makes success likely. Cut.HasPartialTransactions decides.
 type DecisionHold struct {
@@ -11,7 +15,7 @@ type DecisionHold struct {
 	onSettled func()
 }
 
-// HoldDecisions calls onSettled exactly once: when no decision has an unacknowledged part, or at the release.
+// HoldDecisions calls onSettled exactly once: when the earlier decisions and erasures are complete, or at the release.
 // The caller must call ReleaseDecisions within a bounded time.
 func (s *Shard) HoldDecisions(onSettled func()) *DecisionHold {
 	hold := &DecisionHold{onSettled: onSettled}
@@ -37,18 +41,18 @@ func (h *DecisionHold) reportSettled() {
 }
 
 func (s *Shard) reportSettled() {
-	if len(s.decisionHolds) > 0 && !s.hasOpenDecisions() {
+	if len(s.decisionHolds) > 0 && !s.hasPartialRequests() {
 		for _, hold := range s.decisionHolds {
 			hold.reportSettled()
 		}
 	}
 }
 
-func (s *Shard) hasOpenDecisions() bool {
-	return s.IsReadyLeader() && s.leader.coordinator.GetDecisionCount() > 0
+func (s *Shard) hasPartialRequests() bool {
+	return s.IsReadyLeader() && (s.leader.coordinator.GetDecisionCount() > 0 || s.leader.evaluator.HasErasure())
 }
 
 // isDecisionHeld takes a write.
 func (s *Shard) isDecisionHeld(task *Task) bool {
-	return len(s.decisionHolds) > 0 && task.Transaction != nil && task.Transaction.HasVotes()
+	return len(s.decisionHolds) > 0 && (task.Transaction != nil && task.Transaction.HasVotes() || request.IsErase(task.Request))
 }

@@ -51,6 +51,7 @@ func (s *Shard) resumeAfterErasure() {
 			l.erasure.blocked = append(l.erasure.blocked, task)
 		}
 	}
+	s.reportSettled()
 }
 
 // abandonErasures answers the waiters of a leadership that has ended. The next leader completes the erasures.

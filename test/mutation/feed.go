@@ -32,7 +32,7 @@ var feedMutations = []mutation{
 	},
 	{
 		name:         "feed_cut_has_half_a_transaction",
-		replacements: []replacement{{"internal/shard/cut.go", "HasPartialTransactions: s.hasOpenDecisions(), ", ""}},
+		replacements: []replacement{{"internal/shard/cut.go", "HasPartialTransactions: s.hasPartialRequests(), ", ""}},
 		tests:        listFeedTest("HasNoHalfTransactionAtACutWhileAParticipantStalls"),
 	},
 	{

@@ -373,6 +373,36 @@ func TestFeed_HasNoHalfTransactionAtACutWhileAParticipantStalls(t *testing.T) {
 	})
 }
 
+func TestFeed_HasNoPartOfAnErasureAtACut(t *testing.T) {
+	options := newOptions()
+	options.retentionBudget = 64 << 20
+	runIdleCluster(t, options, func(s *simulation) {
+		const keyCount = erasedBatchCount * erasedBatchSize
+		s.createWorkload()
+		customer := &erasedCustomer{holdAccount: holdAccount{tag: "{customer}"}}
+		// Each erasure begins at another time before a cut.
+		for leadTime := 2 * time.Millisecond; leadTime < 20*time.Millisecond; leadTime += 4 * time.Millisecond {
+			for index := range keyCount {
+				s.applyRequest(newPut(customer.getKey(index), "secret"))
+			}
+			replica, cutCount := feedtest.NewReplica(), 0
+			require.NoError(s.t, s.readFeedUntil(s.ctx, replica, client.FeedOptions{FromSnapshot: true}, func(batch *onelogv1.ChangeBatch) bool {
+				if batch.Cut == nil {
+					return false
+				}
+				if cutCount++; cutCount == 1 {
+					s.goroutines.Go(func() {
+						time.Sleep(time.Until(time.UnixMilli(int64(batch.Cut.TimeMs)).Add(time.Second - leadTime)))
+						s.applyRequest(newRequest(&onelogv1.Operation{Type: request.Erase, Key: []byte(customer.tag)}))
+					})
+				}
+				require.Contains(s.t, []int{0, keyCount}, len(replica.GetLastingRecords()))
+				return len(replica.GetLastingRecords()) == 0
+			}))
+		}
+	})
+}
+
 func TestFeed_SeparatesTheRequestsOfOneEntry(t *testing.T) {
 	runIdleCluster(t, newOptions(), func(s *simulation) {
 		const requestCount = 60
