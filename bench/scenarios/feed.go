@@ -15,12 +15,16 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
 const (
 	probePrefix   = "feed-probe/"
 	probeInterval = 5 * time.Millisecond
+	// phaseCuts has a consumer of one partition, and so only the cost of the cuts. phaseConsumer has one of all shards.
+	phaseCuts, phaseConsumer = "cuts", "consumer"
 )
 
 // feedConsumer is a process of "onelog feed", whose output is counted.
@@ -33,13 +37,16 @@ type feedConsumer struct {
 	probeTimes map[string]time.Time
 }
 
+func (r *run) newCommand(binary string, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(r.ctx, binary, append(arguments,
+		"--endpoints", strings.Join(r.nodes.GetEndpoints(), ","), "--cluster-id", fmt.Sprint(r.nodes.GetShape().ClusterID))...)
+	command.Stderr = os.Stderr
+	return command
+}
+
 func (r *run) startConsumer(binary string, arguments ...string) *feedConsumer {
 	c := &feedConsumer{hasCut: make(chan struct{}), hasEnded: make(chan struct{}), probeTimes: map[string]time.Time{}}
-	c.command = exec.CommandContext(r.ctx, binary, append([]string{
-		"feed", "--cursor-file", filepath.Join(r.cluster.DataDirectory, "cursor"),
-		"--endpoints", strings.Join(r.nodes.GetEndpoints(), ","), "--cluster-id", fmt.Sprint(r.nodes.GetShape().ClusterID),
-	}, arguments...)...)
-	c.command.Stderr = os.Stderr
+	c.command = r.newCommand(binary, append([]string{"feed"}, arguments...)...)
 	scanner := bufio.NewScanner(requireValue(c.command.StdoutPipe()))
 	scanner.Buffer(make([]byte, 1<<20), 64<<20)
 	requireSuccess(c.command.Start())
@@ -58,7 +65,51 @@ func (r *run) startConsumer(binary string, arguments ...string) *feedConsumer {
 			}
 		}
 	}()
+	select {
+	case <-c.hasCut:
+	case <-c.hasEnded:
+	}
 	return c
+}
+
+func (c *feedConsumer) stopProcess() {
+	requireSuccess(c.command.Process.Signal(syscall.SIGTERM))
+	c.waitForExit()
+}
+
+// startArchive returns once the archive has its backup. stop returns the highest age of its newest restore point since then.
+func (r *run) startArchive(binary string) (stop func() time.Duration) {
+	directory := backup.Directory{FS: disk.NewOS(), Path: filepath.Join(r.cluster.DataDirectory, "archive")}
+	command, opened := r.newCommand(binary, "archive", directory.Path), requireValue(directory.Open())
+	requireSuccess(command.Start())
+	findPoint := func(ctx context.Context) error {
+		_, err := opened.FindPoint(ctx, time.Time{})
+		return err
+	}
+	requireSuccess(r.retryStep(findPoint))
+	ctx, cancel := context.WithCancel(r.ctx)
+	result := make(chan time.Duration, 1)
+	go func() {
+		var maxAge time.Duration
+		for clock.Sleep(ctx, statusInterval) == nil {
+			if point, err := opened.FindPoint(ctx, time.Time{}); err == nil {
+				maxAge = max(maxAge, time.Since(point.CutTime))
+			}
+		}
+		result <- maxAge
+	}()
+	return func() time.Duration {
+		cancel()
+		requireSuccess(command.Process.Signal(syscall.SIGTERM))
+		requireSuccess(command.Wait())
+		return <-result
+	}
+}
+
+// getLogBytesPerWrite includes the padding.
+func (r *run) getLogBytesPerWrite(phase string) float64 {
+	logBytes := r.getCounter(phase, "log_payload_bytes") + r.getCounter(phase, "log_padding_bytes") + r.getCounter(phase, "log_overhead_bytes")
+	return logBytes / float64(r.Load.GetPhase(phase).WriteCount)
 }
 
 func (c *feedConsumer) waitForExit() {
@@ -89,7 +140,7 @@ func (r *run) writeProbes(duration time.Duration) map[string]time.Time {
 	return acknowledgementTimes
 }
 
-// runFeed compares the phase with a consumer to those around it. The consumer then catches up with the last phase, on an idle cluster.
+// runFeed compares the phase with a consumer and an archive to those around it. The consumer then catches up with the last phases, on an idle cluster.
 func runFeed(r *run) {
 	binary := filepath.Join(r.cluster.DataDirectory, "onelog")
 	requireValue(exec.CommandContext(r.ctx, "go", "build", "-o", binary, "github.com/dorellpay/onelog/cmd/onelog").Output())
@@ -97,20 +148,23 @@ func runFeed(r *run) {
 	r.startLoad()
 	r.runPhase(phaseBefore, r.baseline)
 	r.beginPhase(phaseRecovery)
-	consumer := r.startConsumer(binary)
-	select {
-	case <-consumer.hasCut:
-	case <-consumer.hasEnded:
-		consumer.waitForExit()
-	}
+	cursorFlag := "--cursor-file=" + filepath.Join(r.cluster.DataDirectory, "cursor")
+	consumer := r.startConsumer(binary, cursorFlag)
+	r.runPhase(phaseConsumer, r.baseline)
+	r.beginPhase(phaseRecovery)
+	stopArchive := r.startArchive(binary)
+	r.sleepFor(time.Second)
 	r.beginPhase(phaseFault)
 	acknowledgementTimes := r.writeProbes(r.load.Duration)
-	r.sleepFor(time.Second)
-	requireSuccess(consumer.command.Process.Signal(syscall.SIGTERM))
-	consumer.waitForExit()
+	r.runPhase(phaseRecovery, time.Second)
+	consumer.stopProcess()
+	r.addUpperTarget("restore_point_age_s", stopArchive().Seconds(), 5)
+	narrow := r.startConsumer(binary, "--prefix", "{"+probePrefix+"}")
+	r.runPhase(phaseCuts, r.baseline)
+	narrow.stopProcess()
 	r.finishLoad()
 
-	startTime, late := time.Now(), r.startConsumer(binary, "--until-cut")
+	startTime, late := time.Now(), r.startConsumer(binary, cursorFlag, "--until-cut")
 	late.waitForExit()
 	r.addLowerTarget("catch_up_changes_per_second", float64(late.changeCount)/time.Since(startTime).Seconds(), 1e6)
 	r.addFigure("catch_up_change_count", float64(late.changeCount))
@@ -129,6 +183,9 @@ func runFeed(r *run) {
 	r.addFigure("delay_p50_ms", delays[len(delays)/2])
 	r.addUpperTarget("delay_p99_ms", delays[len(delays)*99/100], 100)
 	r.addFigure("cut_count", float64(consumer.cutCount))
-	r.addFigure("write_after_p99_ms", r.Load.GetPhase(phaseAfter).WriteLatency.P99)
+	for _, phase := range []string{phaseCuts, phaseConsumer, phaseAfter} {
+		r.addFigure("write_"+phase+"_p99_ms", r.Load.GetPhase(phase).WriteLatency.P99)
+	}
+	r.addUpperTarget("log_bytes_ratio", r.getLogBytesPerWrite(phaseFault)/r.getLogBytesPerWrite(phaseBefore), 1.05)
 	r.addSlowdownTarget("write", r.Load.GetPhase(phaseBefore).WriteLatency, r.Load.GetPhase(phaseFault).WriteLatency, 1.1)
 }
