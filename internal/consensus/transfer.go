@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dorellpay/onelog/internal/transport"
 	"github.com/dorellpay/onelog/internal/wire"
@@ -30,6 +31,23 @@ type transfer struct {
 	started bool
 
 	ticks, cooldownTicks, throttledTicks, cutLinkTicks int
+	// deferredTicks counts down to the next transfer to a preferred member.
+	deferredTicks int
+}
+
+// DeferTransfers makes a leader start no transfer to a preferred member for duration, which replaces an earlier one.
+func (g *Group) DeferTransfers(duration time.Duration) {
+	if g.leader != nil {
+		g.leader.transfer.deferredTicks = int(duration / TickInterval)
+	}
+}
+
+// GetNextLeaderNodeID is GetLeaderNodeID, but returns the target of a transfer that this replica has begun.
+func (g *Group) GetNextLeaderNodeID() uint32 {
+	if g.IsTransferring() {
+		return g.leader.transfer.nodeID
+	}
+	return g.GetLeaderNodeID()
 }
 
 // TransferLeadership starts to hand the leadership to the voter on a node.
@@ -84,6 +102,7 @@ func (g *Group) tickTransfer() (busy bool) {
 		}
 		return true
 	}
+	t.deferredTicks = max(t.deferredTicks-1, 0)
 	isThrottled := g.host.IsThrottled(g)
 	if t.throttledTicks++; !isThrottled || !g.hasUnthrottledFollowerMajority() {
 		t.throttledTicks = 0
@@ -166,7 +185,7 @@ func (g *Group) tickPreferredMembers(isThrottled bool) (isAnyLive bool) {
 			other.fitTicks = min(other.fitTicks, 0)
 		}
 		// The shard ID spreads a node's transfers.
-		if other.fitTicks >= stableTicks+int(g.shard)%spacingTicks && priority < bestPriority {
+		if other.fitTicks >= stableTicks+int(g.shard)%spacingTicks && priority < bestPriority && g.leader.transfer.deferredTicks == 0 {
 			g.leader.transfer.nodeID, bestPriority = other.nodeID, priority
 		}
 	}

@@ -5,26 +5,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
-	"github.com/dorellpay/onelog/internal/cluster/planner"
-	"github.com/dorellpay/onelog/internal/keyspace"
-	"github.com/dorellpay/onelog/internal/retry"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 const (
 	// maxPause bounds the wait for the result of an attempt, if its publisher hangs.
 	maxPause = attemptTimeoutFactor * maxHoldTimeout
-	// A publisher that is silent for minEventTimeout is left, so that a hung node delays no restore point
-	// beyond its bound. If most seem to be, the link is slow, and each gets maxEventTimeout.
-	minEventTimeout, maxEventTimeout = 4 * heartbeatInterval, 8 * time.Second
 	// maxCutCount cuts wait for a reader that is behind. A further one replaces the newest.
 	maxCutCount = 64
 )
@@ -46,9 +36,10 @@ func TakeSettledCut(ctx context.Context, client *cluster.Client) (*cluster.Cut, 
 }
 
 func takeCut(ctx context.Context, client *cluster.Client, needsWholeTransactions bool) (cut *cluster.Cut, _ error) {
+	watcher := &cutWatcher{client: client, needsWholeTransactions: needsWholeTransactions}
 	err := cluster.Retry(ctx, func() error {
 		var failure error
-		err := watchCuts(ctx, client, needsWholeTransactions, func(event *nodev1.CutEvent) (isDone bool) {
+		err := watcher.watchCuts(ctx, func(event *nodev1.CutEvent) (isDone bool) {
 			if event.IsStarting {
 				return false
 			}
@@ -76,58 +67,10 @@ func decodeCut(event *nodev1.CutEvent, topology *nodev1.Topology, needsWholeTran
 	}
 }
 
-// watchCuts passes handle the events of the first node of the metadata group that answers, and after its failure
-// those of the next. It returns nil when handle is done, and otherwise after the failure of all.
-func watchCuts(ctx context.Context, client *cluster.Client, needsWholeTransactions bool, handle func(*nodev1.CutEvent) (isDone bool)) error {
-	topology := client.GetTopology()
-	request := &nodev1.WatchCutsRequest{ClusterId: topology.ClusterId, NeedsWholeTransactions: needsWholeTransactions}
-	var failures []error
-	for _, timeout := range []time.Duration{minEventTimeout, maxEventTimeout} {
-		silentCount, nodeIDs := 0, slices.Sorted(slices.Values(topology.Shards[keyspace.MetadataShard].NodeIds))
-		failures = nil
-		for _, nodeID := range nodeIDs {
-			address := planner.FindNode(topology, nodeID).GetClientAddress()
-			hasAnswered, err := watchPublisher(ctx, client, address, request, timeout, handle)
-			if err == nil {
-				return nil
-			} else if retry.IsPermanent(err) {
-				return fmt.Errorf("node %d at %s: %w", nodeID, address, err)
-			}
-			if failures = append(failures, fmt.Errorf("node %d at %s: %w", nodeID, address, err)); !hasAnswered && status.Code(err) == codes.DeadlineExceeded {
-				silentCount++
-			}
-		}
-		if 2*silentCount <= len(nodeIDs) {
-			break
-		}
-	}
-	client.RefreshTopology(ctx, keyspace.MetadataShard)
-	return errors.Join(failures...)
-}
-
-func watchPublisher(ctx context.Context, client *cluster.Client, address string, request *nodev1.WatchCutsRequest, timeout time.Duration,
-	handle func(*nodev1.CutEvent) bool,
-) (hasAnswered bool, _ error) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	timer := time.AfterFunc(timeout, func() { cancel(fmt.Errorf("the publisher of cuts was silent for %s", timeout)) })
-	defer timer.Stop()
-	stream, err := nodev1.NewCutsClient(client.GetConnection(address)).WatchCuts(ctx, request)
-	for err == nil {
-		var event *nodev1.CutEvent
-		if event, err = stream.Recv(); err == nil && !event.IsHeartbeat && handle(event) {
-			return true, nil
-		}
-		hasAnswered = hasAnswered || err == nil
-		timer.Reset(timeout)
-	}
-	return hasAnswered, err
-}
-
 // receiveCuts queues cuts until ctx ends.
 func (r *Reader) receiveCuts(ctx context.Context) {
-	for {
-		_ = watchCuts(ctx, r.client, r.options.NeedsWholeTransactions, func(event *nodev1.CutEvent) bool {
+	for watcher := (&cutWatcher{client: r.client, needsWholeTransactions: r.options.NeedsWholeTransactions}); ; {
+		_ = watcher.watchCuts(ctx, func(event *nodev1.CutEvent) bool {
 			r.handleCutEvent(event)
 			return false
 		})

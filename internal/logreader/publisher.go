@@ -2,6 +2,7 @@ package logreader
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -17,7 +18,7 @@ import (
 const (
 	// cutInterval separates the starts of two attempts, unless a new subscriber has yet to get its first.
 	cutInterval = time.Second
-	// An attempt is followed by a pause of pauseFactor times its duration, so that slow cuts do not slow a cluster further.
+	// An attempt is followed by a pause of pauseFactor times its holds, so that slow cuts do not slow a cluster further.
 	pauseFactor, minCutPause, maxCutPause = 9, 100 * time.Millisecond, 3 * time.Second
 	// A hold lasts for one round trip to the slowest leader. Its timeout doubles with each failed attempt.
 	minHoldTimeout, maxHoldTimeout = 50 * time.Millisecond, 500 * time.Millisecond
@@ -40,8 +41,9 @@ type CutPublisher struct {
 	dial         cluster.DialFunc
 	hasJoiners   chan struct{}
 	stopped      chan struct{}
-	// failureCount counts the attempts since the last success. It outlasts the subscribers, which may each wait for only one.
+	// failureCount counts the attempts since the last success. It and holdTimeout outlast the subscribers, which may each wait for only one.
 	failureCount int
+	holdTimeout  time.Duration
 
 	mutex       sync.Mutex
 	subscribers map[chan *nodev1.CutEvent]*subscriber
@@ -57,7 +59,7 @@ type subscriber struct {
 func NewCutPublisher(loadTopology func() *nodev1.Topology, dial cluster.DialFunc) *CutPublisher {
 	return &CutPublisher{
 		loadTopology: loadTopology, dial: dial, hasJoiners: make(chan struct{}, 1), stopped: make(chan struct{}),
-		subscribers: map[chan *nodev1.CutEvent]*subscriber{},
+		subscribers: map[chan *nodev1.CutEvent]*subscriber{}, holdTimeout: minHoldTimeout,
 	}
 }
 
@@ -143,24 +145,29 @@ func (p *CutPublisher) publishCuts(ctx context.Context, topology *nodev1.Topolog
 		return client.TakeSurvey(ctx)
 	}
 	survey := takeSurvey()
-	for holdTimeout := minHoldTimeout; ; {
+	for {
 		hasSubscribers, needsWholeTransactions := p.publishEvent(&nodev1.CutEvent{IsStarting: true})
 		if !hasSubscribers {
 			return
 		}
 		startTime := time.Now()
-		event := attemptCut(ctx, client, survey, holdTimeout, needsWholeTransactions)
+		event, err := attemptCut(ctx, client, survey, p.holdTimeout, needsWholeTransactions)
 		p.publishEvent(event)
-		if event.Failure != "" || needsWholeTransactions && event.HasPartialTransactions {
-			holdTimeout = min(2*holdTimeout, maxHoldTimeout)
-		} else {
-			holdTimeout = max(holdTimeout/2, minHoldTimeout)
+		// A longer attempt has waited for a node while the others held nothing.
+		heldDuration := min(time.Since(startTime), 2*p.holdTimeout)
+		switch {
+		case errors.Is(err, cluster.ErrNoLeader):
+			heldDuration = 0
+		case err != nil || needsWholeTransactions && event.HasPartialTransactions:
+			p.holdTimeout = min(2*p.holdTimeout, maxHoldTimeout)
+		default:
+			p.holdTimeout = max(p.holdTimeout/2, minHoldTimeout)
 		}
-		if clock.Sleep(ctx, min(max(pauseFactor*time.Since(startTime), minCutPause), maxCutPause)) != nil {
+		if clock.Sleep(ctx, min(max(pauseFactor*heldDuration, minCutPause), maxCutPause)) != nil {
 			return
 		}
 		nextTime := startTime.Add(cutInterval)
-		if p.failureCount++; event.Failure == "" {
+		if p.failureCount++; err == nil {
 			p.failureCount = 0
 		} else if p.failureCount <= promptRetryCount {
 			nextTime = startTime
@@ -171,25 +178,25 @@ func (p *CutPublisher) publishCuts(ctx context.Context, topology *nodev1.Topolog
 		case <-ctx.Done():
 			return
 		}
-		if event.Failure != "" {
+		if err != nil {
 			survey = takeSurvey()
 		}
 	}
 }
 
-func attemptCut(ctx context.Context, client *cluster.Client, survey *cluster.Survey, holdTimeout time.Duration, holdsDecisions bool) *nodev1.CutEvent {
+func attemptCut(ctx context.Context, client *cluster.Client, survey *cluster.Survey, holdTimeout time.Duration, holdsDecisions bool) (*nodev1.CutEvent, error) {
 	ctx, cancel := context.WithTimeout(ctx, attemptTimeoutFactor*holdTimeout)
 	defer cancel()
 	takeCut := client.TakeCut
 	if holdsDecisions {
 		takeCut = client.TakeSettledCut
 	}
-	switch cut, err := takeCut(ctx, survey, holdTimeout); {
-	case err != nil:
-		return &nodev1.CutEvent{Failure: err.Error()}
-	case cut.ClusterTimeMs == 0:
-		return &nodev1.CutEvent{Failure: "no leader knows cluster time"}
-	default:
-		return &nodev1.CutEvent{Positions: cut.Positions[1:], ClusterTimeMs: cut.ClusterTimeMs, HasPartialTransactions: cut.HasPartialTransactions}
+	cut, err := takeCut(ctx, survey, holdTimeout)
+	if err == nil && cut.ClusterTimeMs == 0 {
+		err = errors.New("no leader knows cluster time")
 	}
+	if err != nil {
+		return &nodev1.CutEvent{Failure: err.Error()}, err
+	}
+	return &nodev1.CutEvent{Positions: cut.Positions[1:], ClusterTimeMs: cut.ClusterTimeMs, HasPartialTransactions: cut.HasPartialTransactions}, nil
 }

@@ -20,9 +20,16 @@ const maxHoldTimeout = 500 * time.Millisecond
 // maxDecisionHoldTimeout is the further delay of a transaction across shards. The sum stays below that wait.
 const maxDecisionHoldTimeout = 400 * time.Millisecond
 
-// heldShard is a local shard of a cut. Only its worker changes replica and cut, which are nil if the first step has failed.
+// maxClaimDuration bounds the delay of a planned transfer by one cut.
+const maxClaimDuration = time.Second
+
+// heldShard is a local shard of a cut. Only its worker changes it. replica and cut are nil if the first step has failed.
 type heldShard struct {
 	shardID uint32
+	// leaderNodeID is the answer to a claim that has not set isClaimed.
+	isClaimed    bool
+	leaderNodeID uint32
+
 	replica *shard.Shard
 	cut     *shard.Cut
 	// releaseDecisions is nil without a hold of decisions.
@@ -56,24 +63,66 @@ func (v *service) TakeCut(stream nodev1.Node_TakeCutServer) error {
 	return err
 }
 
-// takeCut releases the holds at the second request, at the timeout or at the end of the stream, whichever is first.
+// claimShards serves the claims at the start of a stream, and returns their shards and the next request. The caller
+// ends the deferral of their transfers, also after an error.
+func (s *store) claimShards(ctx context.Context, stream nodev1.Node_TakeCutServer) (shards []*heldShard, _ *nodev1.CutRequest, _ error) {
+	for isClaimed := map[uint32]bool{}; ; {
+		request, err := stream.Recv()
+		if err != nil || request.Step != nodev1.CutRequest_STEP_CLAIM {
+			return shards, request, err
+		}
+		var candidates []*heldShard
+		err = s.checkClusterID(request.ClusterId)
+		for _, shardID := range slices.Compact(slices.Sorted(slices.Values(request.ShardIds))) {
+			if err = cmp.Or(err, s.checkShard(shardID)); !isClaimed[shardID] {
+				candidates = append(candidates, &heldShard{shardID: shardID})
+			}
+		}
+		if err != nil {
+			return shards, nil, err
+		}
+		results := make(chan stepResult, len(candidates))
+		s.postToShards(candidates, func(w *worker, held *heldShard) {
+			switch hosted := w.shards[held.shardID]; {
+			case hosted == nil:
+			case hosted.IsReadyLeader() && !hosted.IsTransferring():
+				held.isClaimed = true
+				hosted.DeferTransfers(maxClaimDuration)
+			default:
+				held.leaderNodeID = hosted.GetNextLeaderNodeID()
+			}
+			results <- stepResult{}
+		})
+		if _, err := collectResults(ctx, results, len(candidates)); err != nil {
+			return append(shards, candidates...), nil, err
+		}
+		response := &nodev1.CutResponse{LeaderNodeIds: map[uint32]uint32{}}
+		for _, held := range candidates {
+			if isClaimed[held.shardID] = held.isClaimed; held.isClaimed {
+				shards = append(shards, held)
+			} else {
+				response.LeaderNodeIds[held.shardID] = held.leaderNodeID
+			}
+		}
+		if err := stream.Send(response); err != nil {
+			return shards, nil, err
+		}
+	}
+}
+
+// takeCut releases the holds at the last request, at the timeout or at the end of the stream, whichever is first.
 func (s *store) takeCut(ctx context.Context, stream nodev1.Node_TakeCutServer) error {
-	request, err := stream.Recv()
+	shards, request, err := s.claimShards(ctx, stream)
+	defer s.postToShards(shards, func(w *worker, held *heldShard) {
+		if hosted := w.shards[held.shardID]; hosted != nil {
+			hosted.DeferTransfers(0)
+		}
+	})
 	if err != nil {
 		return err
 	}
-	if err := s.checkClusterID(request.ClusterId); err != nil {
-		return err
-	}
-	var shards []*heldShard
-	for _, shardID := range slices.Compact(slices.Sorted(slices.Values(request.ShardIds))) {
-		if err := s.checkShard(shardID); err != nil {
-			return err
-		}
-		shards = append(shards, &heldShard{shardID: shardID})
-	}
 	holdTimeout, releaseDecisions := time.Duration(request.HoldTimeoutMs)*time.Millisecond, func() {}
-	if request.HoldsDecisions {
+	if request.Step == nodev1.CutRequest_STEP_HOLD_DECISIONS {
 		var settled <-chan stepResult
 		settled, releaseDecisions = s.holdDecisions(shards)
 		defer releaseDecisions()

@@ -31,7 +31,7 @@ var archiveMutations = []mutation{
 	},
 	{
 		name:         "archive_waits_for_hung_publisher",
-		replacements: []replacement{{"internal/logreader/cuts.go", "= 4 * heartbeatInterval,", "= 40 * heartbeatInterval,"}},
+		replacements: []replacement{{"internal/logreader/watcher.go", "= 4 * heartbeatInterval,", "= 40 * heartbeatInterval,"}},
 		tests:        []testName{{"internal/testkit/sim", "TestArchive_HasARecentPointWhileAnyOneNodeHangs"}},
 	},
 	{

@@ -18,8 +18,8 @@ var cutMutations = []mutation{
 	},
 	{
 		name: "cut_steps_overlap",
-		replacements: []replacement{{"internal/cluster/cut.go", "{openStream, beginCut, finishCut}",
-			"{openStream, func(index int) error { _ = beginCut(index); return finishCut(index) }}"}},
+		replacements: []replacement{{"internal/cluster/cut.go", "{beginCut, finishCut}",
+			"{func(nodeID uint32) error { _ = beginCut(nodeID); return finishCut(nodeID) }}"}},
 		tests: slowCutTest,
 	},
 	{
@@ -34,8 +34,28 @@ var cutMutations = []mutation{
 	},
 	{
 		name:         "cut_hold_never_grows",
-		replacements: []replacement{{"internal/logreader/publisher.go", "min(2*holdTimeout, maxHoldTimeout)", "minHoldTimeout"}},
+		replacements: []replacement{{"internal/logreader/publisher.go", "min(2*p.holdTimeout, maxHoldTimeout)", "minHoldTimeout"}},
 		tests:        []testName{{"internal/testkit/sim", "TestBackup_IsAPrefixOfTheHistoryOnASlowNetwork"}},
+	},
+	{
+		name:         "cut_defers_no_transfers",
+		replacements: []replacement{{"internal/node/cut.go", "DeferTransfers(maxClaimDuration)", "DeferTransfers(0)"}},
+		tests:        []testName{{"internal/testkit/sim", "TestTakeCut_SucceedsAtEachAttemptWhileLeadersReturnToANode"}},
+	},
+	{
+		name:         "reader_keeps_a_failing_publisher",
+		replacements: []replacement{{"internal/logreader/watcher.go", "w.failureCount == maxFailureCount", "false"}},
+		tests:        []testName{{"internal/testkit/sim", "TestArchive_LeavesAPublisherThatIsCutOffFromItsPeersAndReturnsToIt"}},
+	},
+	{
+		name:         "reader_keeps_a_later_publisher",
+		replacements: []replacement{{"internal/logreader/watcher.go", "if hasEarlierPublisher.Load() {", "if false {"}},
+		tests:        []testName{{"internal/testkit/sim", "TestArchive_LeavesAPublisherThatIsCutOffFromItsPeersAndReturnsToIt"}},
+	},
+	{
+		name:         "archive_ignores_a_missed_manifest",
+		replacements: []replacement{{"internal/backup/archiver.go", "newest.LastSegment != a.manifest.LastSegment", "newest == nil"}},
+		tests:        []testName{{"internal/testkit/sim", "TestArchive_NamesNoPrunedSnapshotAfterItHasMissedAManifest"}},
 	},
 	{
 		name:         "backup_replays_no_log",

@@ -516,6 +516,43 @@ func TestArchive_SelectsPointsByTheirTimeAfterClusterTimeIsSetBack(t *testing.T)
 	})
 }
 
+// A writer takes over while its predecessor still creates a manifest, and a prune then deletes the snapshots of the one before.
+func TestArchive_NamesNoPrunedSnapshotAfterItHasMissedAManifest(t *testing.T) {
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		directory := newBackupDirectory()
+		opened, err := directory.Open()
+		require.NoError(s.t, err)
+		var names []string
+		waitForManifests := func(count int) {
+			s.waitUntil(recoveryTimeout, "another manifest", func() (err error) {
+				if names, err = opened.ListManifests(s.ctx); len(names) < count {
+					return fmt.Errorf("the manifests are %v", names)
+				}
+				return err
+			})
+		}
+		predecessor := s.startArchive(directory, backup.ArchiveOptions{BackupInterval: 3 * time.Second})
+		waitForManifests(2)
+		predecessor.stop()
+		require.NoError(s.t, directory.FS.Rename("/"+names[1], "/delayed"))
+		successor := s.startArchive(directory, backup.ArchiveOptions{})
+		defer successor.stop()
+		successor.waitForPoint(maxPointAge)
+		require.NoError(s.t, directory.FS.Rename("/delayed", "/"+names[1]))
+		result, err := opened.Prune(s.ctx, time.Now())
+		require.NoError(s.t, err)
+		require.Equal(s.t, 1, result.BackupCount)
+
+		// A step back of cluster time needs a new manifest, and no new snapshot.
+		s.acceptClocks(time.Minute)
+		time.Sleep(2 * time.Second)
+		s.acceptClocks(0)
+		waitForManifests(2)
+		_, err = backup.Verify(s.ctx, directory, nil)
+		require.NoError(s.t, err)
+	})
+}
+
 // The first node publishes the cuts, and each copyset has one leader.
 func TestArchive_HasARecentPointWhileAnyOneNodeHangs(t *testing.T) {
 	t.Parallel()

@@ -222,7 +222,7 @@ func (s *simulation) requireSnapshotCounter() (*cluster.Client, *atomic.Int64) {
 
 func isSecondCutStep(request any) bool {
 	step, isCut := request.(*nodev1.CutRequest)
-	return isCut && len(step.ShardIds) == 0
+	return isCut && step.Step == nodev1.CutRequest_STEP_FINISH
 }
 
 func TestBackup_IsAPrefixOfTheHistoryUnderRandomFaults(t *testing.T) {
@@ -410,11 +410,20 @@ func TestTakeCut_HoldsWritesForABoundedTimeIfItsCoordinatorStalls(t *testing.T) 
 
 func TestTakeCut_HoldsNoWriteWhileAShardHasNoLeader(t *testing.T) {
 	runIdleCluster(t, newOptions(), func(s *simulation) {
-		admin := s.requireObservedClient(func(address string, _ any) { s.reportViolation("the cut has sent a request to %s", address) })
+		admin := s.requireObservedClient(func(address string, request any) {
+			if step, isCut := request.(*nodev1.CutRequest); isCut && step.Step != nodev1.CutRequest_STEP_CLAIM {
+				s.reportViolation("the cut has sent %s to %s", step.Step, address)
+			}
+		})
 		survey := admin.TakeSurvey(s.ctx)
-		survey.Shards[2].Leader.Status = nil
-		_, err := admin.TakeCut(s.ctx, survey, time.Second)
-		require.ErrorContains(s.t, err, "shard 2 has no reachable leader")
+		// Each node answers, and none leads.
+		for _, machine := range s.nodes {
+			s.isolateNodes(machine)
+		}
+		time.Sleep(3 * time.Second)
+		_, err := admin.TakeSettledCut(s.ctx, survey, time.Second)
+		require.ErrorContains(s.t, err, "has no reachable leader")
+		s.healNetwork()
 	})
 }
 

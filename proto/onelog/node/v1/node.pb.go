@@ -187,6 +187,61 @@ func (ChangeMembershipRequest_Action) EnumDescriptor() ([]byte, []int) {
 	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27, 0}
 }
 
+// The steps of one stream are in this order.
+type CutRequest_Step int32
+
+const (
+	// Adds those of shard_ids that the node leads to the cut, and defers their planned transfers. It may be repeated.
+	CutRequest_STEP_CLAIM CutRequest_Step = 0
+	// Starts a shard.DecisionHold. It is optional.
+	CutRequest_STEP_HOLD_DECISIONS CutRequest_Step = 1
+	CutRequest_STEP_BEGIN          CutRequest_Step = 2
+	CutRequest_STEP_FINISH         CutRequest_Step = 3
+)
+
+// Enum value maps for CutRequest_Step.
+var (
+	CutRequest_Step_name = map[int32]string{
+		0: "STEP_CLAIM",
+		1: "STEP_HOLD_DECISIONS",
+		2: "STEP_BEGIN",
+		3: "STEP_FINISH",
+	}
+	CutRequest_Step_value = map[string]int32{
+		"STEP_CLAIM":          0,
+		"STEP_HOLD_DECISIONS": 1,
+		"STEP_BEGIN":          2,
+		"STEP_FINISH":         3,
+	}
+)
+
+func (x CutRequest_Step) Enum() *CutRequest_Step {
+	p := new(CutRequest_Step)
+	*p = x
+	return p
+}
+
+func (x CutRequest_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CutRequest_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_onelog_node_v1_node_proto_enumTypes[3].Descriptor()
+}
+
+func (CutRequest_Step) Type() protoreflect.EnumType {
+	return &file_onelog_node_v1_node_proto_enumTypes[3]
+}
+
+func (x CutRequest_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CutRequest_Step.Descriptor instead.
+func (CutRequest_Step) EnumDescriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38, 0}
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3444,11 +3499,10 @@ type CutRequest struct {
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	ShardIds  []uint32               `protobuf:"varint,2,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
 	// The longest time for which the shards hold their writes. The node limits it.
-	HoldTimeoutMs uint32 `protobuf:"varint,3,opt,name=hold_timeout_ms,json=holdTimeoutMs,proto3" json:"hold_timeout_ms,omitempty"`
-	// The request only starts a shard.DecisionHold, and a further empty request starts the first step.
-	HoldsDecisions bool `protobuf:"varint,4,opt,name=holds_decisions,json=holdsDecisions,proto3" json:"holds_decisions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	HoldTimeoutMs uint32          `protobuf:"varint,3,opt,name=hold_timeout_ms,json=holdTimeoutMs,proto3" json:"hold_timeout_ms,omitempty"`
+	Step          CutRequest_Step `protobuf:"varint,4,opt,name=step,proto3,enum=onelog.node.v1.CutRequest_Step" json:"step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CutRequest) Reset() {
@@ -3502,11 +3556,11 @@ func (x *CutRequest) GetHoldTimeoutMs() uint32 {
 	return 0
 }
 
-func (x *CutRequest) GetHoldsDecisions() bool {
+func (x *CutRequest) GetStep() CutRequest_Step {
 	if x != nil {
-		return x.HoldsDecisions
+		return x.Step
 	}
-	return false
+	return CutRequest_STEP_CLAIM
 }
 
 type CutResponse struct {
@@ -3516,8 +3570,10 @@ type CutResponse struct {
 	ClusterTimeMs uint64 `protobuf:"varint,2,opt,name=cluster_time_ms,json=clusterTimeMs,proto3" json:"cluster_time_ms,omitempty"`
 	// One of the shards has a decision of which the cut may lack a part.
 	HasPartialTransactions bool `protobuf:"varint,3,opt,name=has_partial_transactions,json=hasPartialTransactions,proto3" json:"has_partial_transactions,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// After a claim, by the ID of each shard that it has not added: the node that leads it or is about to, or 0.
+	LeaderNodeIds map[uint32]uint32 `protobuf:"bytes,4,rep,name=leader_node_ids,json=leaderNodeIds,proto3" json:"leader_node_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CutResponse) Reset() {
@@ -3569,6 +3625,13 @@ func (x *CutResponse) GetHasPartialTransactions() bool {
 		return x.HasPartialTransactions
 	}
 	return false
+}
+
+func (x *CutResponse) GetLeaderNodeIds() map[uint32]uint32 {
+	if x != nil {
+		return x.LeaderNodeIds
+	}
+	return nil
 }
 
 // CutPosition is the last entry that a cut has of one shard. That entry is committed.
@@ -4286,7 +4349,7 @@ type RepairPage_Entry struct {
 
 func (x *RepairPage_Entry) Reset() {
 	*x = RepairPage_Entry{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[54]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4298,7 +4361,7 @@ func (x *RepairPage_Entry) String() string {
 func (*RepairPage_Entry) ProtoMessage() {}
 
 func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[54]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4348,7 +4411,7 @@ type RepairPage_Gap struct {
 
 func (x *RepairPage_Gap) Reset() {
 	*x = RepairPage_Gap{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[55]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4360,7 +4423,7 @@ func (x *RepairPage_Gap) String() string {
 func (*RepairPage_Gap) ProtoMessage() {}
 
 func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[55]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4750,18 +4813,29 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\aindexes\x18\x03 \x03(\v2-.onelog.node.v1.RetainLogRequest.IndexesEntryR\aindexes\x1a:\n" +
 	"\fIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x99\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf7\x01\n" +
 	"\n" +
 	"CutRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
 	"\tshard_ids\x18\x02 \x03(\rR\bshardIds\x12&\n" +
-	"\x0fhold_timeout_ms\x18\x03 \x01(\rR\rholdTimeoutMs\x12'\n" +
-	"\x0fholds_decisions\x18\x04 \x01(\bR\x0eholdsDecisions\"\xaa\x01\n" +
+	"\x0fhold_timeout_ms\x18\x03 \x01(\rR\rholdTimeoutMs\x123\n" +
+	"\x04step\x18\x04 \x01(\x0e2\x1f.onelog.node.v1.CutRequest.StepR\x04step\"P\n" +
+	"\x04Step\x12\x0e\n" +
+	"\n" +
+	"STEP_CLAIM\x10\x00\x12\x17\n" +
+	"\x13STEP_HOLD_DECISIONS\x10\x01\x12\x0e\n" +
+	"\n" +
+	"STEP_BEGIN\x10\x02\x12\x0f\n" +
+	"\vSTEP_FINISH\x10\x03\"\xc4\x02\n" +
 	"\vCutResponse\x129\n" +
 	"\tpositions\x18\x01 \x03(\v2\x1b.onelog.node.v1.CutPositionR\tpositions\x12&\n" +
 	"\x0fcluster_time_ms\x18\x02 \x01(\x04R\rclusterTimeMs\x128\n" +
-	"\x18has_partial_transactions\x18\x03 \x01(\bR\x16hasPartialTransactions\"y\n" +
+	"\x18has_partial_transactions\x18\x03 \x01(\bR\x16hasPartialTransactions\x12V\n" +
+	"\x0fleader_node_ids\x18\x04 \x03(\v2..onelog.node.v1.CutResponse.LeaderNodeIdsEntryR\rleaderNodeIds\x1a@\n" +
+	"\x12LeaderNodeIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"y\n" +
 	"\vCutPosition\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12%\n" +
 	"\x0ehistory_number\x18\x02 \x01(\x06R\rhistoryNumber\x12\x14\n" +
@@ -4869,171 +4943,175 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 	return file_onelog_node_v1_node_proto_rawDescData
 }
 
-var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(NodeStatus_State)(0),               // 1: onelog.node.v1.NodeStatus.State
 	(ChangeMembershipRequest_Action)(0), // 2: onelog.node.v1.ChangeMembershipRequest.Action
-	(*Empty)(nil),                       // 3: onelog.node.v1.Empty
-	(*NodeDescriptor)(nil),              // 4: onelog.node.v1.NodeDescriptor
-	(*AdoptionToken)(nil),               // 5: onelog.node.v1.AdoptionToken
-	(*LogPosition)(nil),                 // 6: onelog.node.v1.LogPosition
-	(*Placement)(nil),                   // 7: onelog.node.v1.Placement
-	(*Topology)(nil),                    // 8: onelog.node.v1.Topology
-	(*RevokedCertificate)(nil),          // 9: onelog.node.v1.RevokedCertificate
-	(*ValidReplicas)(nil),               // 10: onelog.node.v1.ValidReplicas
-	(*Restore)(nil),                     // 11: onelog.node.v1.Restore
-	(*Member)(nil),                      // 12: onelog.node.v1.Member
-	(*Membership)(nil),                  // 13: onelog.node.v1.Membership
-	(*ExpiryDelay)(nil),                 // 14: onelog.node.v1.ExpiryDelay
-	(*VoterClock)(nil),                  // 15: onelog.node.v1.VoterClock
-	(*Absence)(nil),                     // 16: onelog.node.v1.Absence
-	(*Sighting)(nil),                    // 17: onelog.node.v1.Sighting
-	(*RecoveryOrigin)(nil),              // 18: onelog.node.v1.RecoveryOrigin
-	(*AppliedState)(nil),                // 19: onelog.node.v1.AppliedState
-	(*GraceBound)(nil),                  // 20: onelog.node.v1.GraceBound
-	(*TermStart)(nil),                   // 21: onelog.node.v1.TermStart
-	(*Rewind)(nil),                      // 22: onelog.node.v1.Rewind
-	(*ImportFence)(nil),                 // 23: onelog.node.v1.ImportFence
-	(*Identity)(nil),                    // 24: onelog.node.v1.Identity
-	(*GetStatusRequest)(nil),            // 25: onelog.node.v1.GetStatusRequest
-	(*ReplicaStatus)(nil),               // 26: onelog.node.v1.ReplicaStatus
-	(*NodeStatus)(nil),                  // 27: onelog.node.v1.NodeStatus
-	(*Load)(nil),                        // 28: onelog.node.v1.Load
-	(*JoinRequest)(nil),                 // 29: onelog.node.v1.JoinRequest
-	(*ChangeMembershipRequest)(nil),     // 30: onelog.node.v1.ChangeMembershipRequest
-	(*TransferLeadershipRequest)(nil),   // 31: onelog.node.v1.TransferLeadershipRequest
-	(*EraseReplicaRequest)(nil),         // 32: onelog.node.v1.EraseReplicaRequest
-	(*EraseStoreRequest)(nil),           // 33: onelog.node.v1.EraseStoreRequest
-	(*TrustDiskRequest)(nil),            // 34: onelog.node.v1.TrustDiskRequest
-	(*BeginRecoveryRequest)(nil),        // 35: onelog.node.v1.BeginRecoveryRequest
-	(*RecoveryCondition)(nil),           // 36: onelog.node.v1.RecoveryCondition
-	(*ReplicaPosition)(nil),             // 37: onelog.node.v1.ReplicaPosition
-	(*SetRecoveryTopologyRequest)(nil),  // 38: onelog.node.v1.SetRecoveryTopologyRequest
-	(*ShardRequest)(nil),                // 39: onelog.node.v1.ShardRequest
-	(*RetainLogRequest)(nil),            // 40: onelog.node.v1.RetainLogRequest
-	(*CutRequest)(nil),                  // 41: onelog.node.v1.CutRequest
-	(*CutResponse)(nil),                 // 42: onelog.node.v1.CutResponse
-	(*CutPosition)(nil),                 // 43: onelog.node.v1.CutPosition
-	(*SnapshotTarget)(nil),              // 44: onelog.node.v1.SnapshotTarget
-	(*InstallProgress)(nil),             // 45: onelog.node.v1.InstallProgress
-	(*ReplicaRequest)(nil),              // 46: onelog.node.v1.ReplicaRequest
-	(*Repair)(nil),                      // 47: onelog.node.v1.Repair
-	(*RepairPage)(nil),                  // 48: onelog.node.v1.RepairPage
-	(*EntryBatch)(nil),                  // 49: onelog.node.v1.EntryBatch
-	(*SnapshotChunk)(nil),               // 50: onelog.node.v1.SnapshotChunk
-	(*GetChecksumRequest)(nil),          // 51: onelog.node.v1.GetChecksumRequest
-	(*Checksum)(nil),                    // 52: onelog.node.v1.Checksum
-	nil,                                 // 53: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
-	nil,                                 // 54: onelog.node.v1.NodeStatus.CountersEntry
-	nil,                                 // 55: onelog.node.v1.RecoveryCondition.ReplicasEntry
-	nil,                                 // 56: onelog.node.v1.RetainLogRequest.IndexesEntry
-	(*RepairPage_Entry)(nil),            // 57: onelog.node.v1.RepairPage.Entry
-	(*RepairPage_Gap)(nil),              // 58: onelog.node.v1.RepairPage.Gap
-	(*Intent)(nil),                      // 59: onelog.node.v1.Intent
-	(*Decision)(nil),                    // 60: onelog.node.v1.Decision
-	(*Suspension)(nil),                  // 61: onelog.node.v1.Suspension
+	(CutRequest_Step)(0),                // 3: onelog.node.v1.CutRequest.Step
+	(*Empty)(nil),                       // 4: onelog.node.v1.Empty
+	(*NodeDescriptor)(nil),              // 5: onelog.node.v1.NodeDescriptor
+	(*AdoptionToken)(nil),               // 6: onelog.node.v1.AdoptionToken
+	(*LogPosition)(nil),                 // 7: onelog.node.v1.LogPosition
+	(*Placement)(nil),                   // 8: onelog.node.v1.Placement
+	(*Topology)(nil),                    // 9: onelog.node.v1.Topology
+	(*RevokedCertificate)(nil),          // 10: onelog.node.v1.RevokedCertificate
+	(*ValidReplicas)(nil),               // 11: onelog.node.v1.ValidReplicas
+	(*Restore)(nil),                     // 12: onelog.node.v1.Restore
+	(*Member)(nil),                      // 13: onelog.node.v1.Member
+	(*Membership)(nil),                  // 14: onelog.node.v1.Membership
+	(*ExpiryDelay)(nil),                 // 15: onelog.node.v1.ExpiryDelay
+	(*VoterClock)(nil),                  // 16: onelog.node.v1.VoterClock
+	(*Absence)(nil),                     // 17: onelog.node.v1.Absence
+	(*Sighting)(nil),                    // 18: onelog.node.v1.Sighting
+	(*RecoveryOrigin)(nil),              // 19: onelog.node.v1.RecoveryOrigin
+	(*AppliedState)(nil),                // 20: onelog.node.v1.AppliedState
+	(*GraceBound)(nil),                  // 21: onelog.node.v1.GraceBound
+	(*TermStart)(nil),                   // 22: onelog.node.v1.TermStart
+	(*Rewind)(nil),                      // 23: onelog.node.v1.Rewind
+	(*ImportFence)(nil),                 // 24: onelog.node.v1.ImportFence
+	(*Identity)(nil),                    // 25: onelog.node.v1.Identity
+	(*GetStatusRequest)(nil),            // 26: onelog.node.v1.GetStatusRequest
+	(*ReplicaStatus)(nil),               // 27: onelog.node.v1.ReplicaStatus
+	(*NodeStatus)(nil),                  // 28: onelog.node.v1.NodeStatus
+	(*Load)(nil),                        // 29: onelog.node.v1.Load
+	(*JoinRequest)(nil),                 // 30: onelog.node.v1.JoinRequest
+	(*ChangeMembershipRequest)(nil),     // 31: onelog.node.v1.ChangeMembershipRequest
+	(*TransferLeadershipRequest)(nil),   // 32: onelog.node.v1.TransferLeadershipRequest
+	(*EraseReplicaRequest)(nil),         // 33: onelog.node.v1.EraseReplicaRequest
+	(*EraseStoreRequest)(nil),           // 34: onelog.node.v1.EraseStoreRequest
+	(*TrustDiskRequest)(nil),            // 35: onelog.node.v1.TrustDiskRequest
+	(*BeginRecoveryRequest)(nil),        // 36: onelog.node.v1.BeginRecoveryRequest
+	(*RecoveryCondition)(nil),           // 37: onelog.node.v1.RecoveryCondition
+	(*ReplicaPosition)(nil),             // 38: onelog.node.v1.ReplicaPosition
+	(*SetRecoveryTopologyRequest)(nil),  // 39: onelog.node.v1.SetRecoveryTopologyRequest
+	(*ShardRequest)(nil),                // 40: onelog.node.v1.ShardRequest
+	(*RetainLogRequest)(nil),            // 41: onelog.node.v1.RetainLogRequest
+	(*CutRequest)(nil),                  // 42: onelog.node.v1.CutRequest
+	(*CutResponse)(nil),                 // 43: onelog.node.v1.CutResponse
+	(*CutPosition)(nil),                 // 44: onelog.node.v1.CutPosition
+	(*SnapshotTarget)(nil),              // 45: onelog.node.v1.SnapshotTarget
+	(*InstallProgress)(nil),             // 46: onelog.node.v1.InstallProgress
+	(*ReplicaRequest)(nil),              // 47: onelog.node.v1.ReplicaRequest
+	(*Repair)(nil),                      // 48: onelog.node.v1.Repair
+	(*RepairPage)(nil),                  // 49: onelog.node.v1.RepairPage
+	(*EntryBatch)(nil),                  // 50: onelog.node.v1.EntryBatch
+	(*SnapshotChunk)(nil),               // 51: onelog.node.v1.SnapshotChunk
+	(*GetChecksumRequest)(nil),          // 52: onelog.node.v1.GetChecksumRequest
+	(*Checksum)(nil),                    // 53: onelog.node.v1.Checksum
+	nil,                                 // 54: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	nil,                                 // 55: onelog.node.v1.NodeStatus.CountersEntry
+	nil,                                 // 56: onelog.node.v1.RecoveryCondition.ReplicasEntry
+	nil,                                 // 57: onelog.node.v1.RetainLogRequest.IndexesEntry
+	nil,                                 // 58: onelog.node.v1.CutResponse.LeaderNodeIdsEntry
+	(*RepairPage_Entry)(nil),            // 59: onelog.node.v1.RepairPage.Entry
+	(*RepairPage_Gap)(nil),              // 60: onelog.node.v1.RepairPage.Gap
+	(*Intent)(nil),                      // 61: onelog.node.v1.Intent
+	(*Decision)(nil),                    // 62: onelog.node.v1.Decision
+	(*Suspension)(nil),                  // 63: onelog.node.v1.Suspension
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
-	53, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
-	5,  // 2: onelog.node.v1.NodeDescriptor.adoption_token:type_name -> onelog.node.v1.AdoptionToken
-	4,  // 3: onelog.node.v1.Topology.nodes:type_name -> onelog.node.v1.NodeDescriptor
-	7,  // 4: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
-	11, // 5: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
-	10, // 6: onelog.node.v1.Topology.valid_replicas:type_name -> onelog.node.v1.ValidReplicas
-	9,  // 7: onelog.node.v1.Topology.revoked_certificates:type_name -> onelog.node.v1.RevokedCertificate
-	12, // 8: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
-	16, // 9: onelog.node.v1.Membership.absences:type_name -> onelog.node.v1.Absence
-	18, // 10: onelog.node.v1.Membership.origin:type_name -> onelog.node.v1.RecoveryOrigin
-	14, // 11: onelog.node.v1.Membership.expiry_delays:type_name -> onelog.node.v1.ExpiryDelay
-	15, // 12: onelog.node.v1.ExpiryDelay.voter_clocks:type_name -> onelog.node.v1.VoterClock
-	17, // 13: onelog.node.v1.Absence.sightings:type_name -> onelog.node.v1.Sighting
-	13, // 14: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
-	23, // 15: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
-	22, // 16: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
-	22, // 17: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
-	20, // 18: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
-	21, // 19: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
-	59, // 20: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
-	60, // 21: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
-	61, // 22: onelog.node.v1.AppliedState.suspension:type_name -> onelog.node.v1.Suspension
-	13, // 23: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
+	54, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	6,  // 2: onelog.node.v1.NodeDescriptor.adoption_token:type_name -> onelog.node.v1.AdoptionToken
+	5,  // 3: onelog.node.v1.Topology.nodes:type_name -> onelog.node.v1.NodeDescriptor
+	8,  // 4: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
+	12, // 5: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
+	11, // 6: onelog.node.v1.Topology.valid_replicas:type_name -> onelog.node.v1.ValidReplicas
+	10, // 7: onelog.node.v1.Topology.revoked_certificates:type_name -> onelog.node.v1.RevokedCertificate
+	13, // 8: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
+	17, // 9: onelog.node.v1.Membership.absences:type_name -> onelog.node.v1.Absence
+	19, // 10: onelog.node.v1.Membership.origin:type_name -> onelog.node.v1.RecoveryOrigin
+	15, // 11: onelog.node.v1.Membership.expiry_delays:type_name -> onelog.node.v1.ExpiryDelay
+	16, // 12: onelog.node.v1.ExpiryDelay.voter_clocks:type_name -> onelog.node.v1.VoterClock
+	18, // 13: onelog.node.v1.Absence.sightings:type_name -> onelog.node.v1.Sighting
+	14, // 14: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
+	24, // 15: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
+	23, // 16: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
+	23, // 17: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
+	21, // 18: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
+	22, // 19: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
+	61, // 20: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
+	62, // 21: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
+	63, // 22: onelog.node.v1.AppliedState.suspension:type_name -> onelog.node.v1.Suspension
+	14, // 23: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
 	1,  // 24: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
-	4,  // 25: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
-	26, // 26: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	54, // 27: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
-	28, // 28: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
-	6,  // 29: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
-	8,  // 30: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
+	5,  // 25: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
+	27, // 26: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
+	55, // 27: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	29, // 28: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
+	7,  // 29: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
+	9,  // 30: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
 	2,  // 31: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
-	13, // 32: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	55, // 33: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
-	36, // 34: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	8,  // 35: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
-	36, // 36: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	56, // 37: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
-	43, // 38: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
-	12, // 39: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
-	36, // 40: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
-	47, // 41: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
-	19, // 42: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
-	57, // 43: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
-	58, // 44: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
-	44, // 45: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	19, // 46: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	6,  // 47: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
-	37, // 48: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
-	25, // 49: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	29, // 50: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	29, // 51: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	8,  // 52: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	3,  // 53: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	30, // 54: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	31, // 55: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	32, // 56: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	33, // 57: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	34, // 58: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	35, // 59: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
-	38, // 60: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	50, // 61: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	46, // 62: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	46, // 63: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
-	46, // 64: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	40, // 65: onelog.node.v1.Node.RetainLog:input_type -> onelog.node.v1.RetainLogRequest
-	39, // 66: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	41, // 67: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
-	39, // 68: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	51, // 69: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	3,  // 70: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	27, // 71: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	3,  // 72: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	3,  // 73: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	3,  // 74: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	8,  // 75: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	13, // 76: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	3,  // 77: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	3,  // 78: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	3,  // 79: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	3,  // 80: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	3,  // 81: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	3,  // 82: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	45, // 83: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	50, // 84: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	48, // 85: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
-	49, // 86: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	3,  // 87: onelog.node.v1.Node.RetainLog:output_type -> onelog.node.v1.Empty
-	50, // 88: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	42, // 89: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
-	52, // 90: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	52, // 91: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	3,  // 92: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	71, // [71:93] is the sub-list for method output_type
-	49, // [49:71] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	14, // 32: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
+	56, // 33: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	37, // 34: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	9,  // 35: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
+	37, // 36: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	57, // 37: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
+	3,  // 38: onelog.node.v1.CutRequest.step:type_name -> onelog.node.v1.CutRequest.Step
+	44, // 39: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
+	58, // 40: onelog.node.v1.CutResponse.leader_node_ids:type_name -> onelog.node.v1.CutResponse.LeaderNodeIdsEntry
+	13, // 41: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	37, // 42: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
+	48, // 43: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
+	20, // 44: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
+	59, // 45: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
+	60, // 46: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
+	45, // 47: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	20, // 48: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	7,  // 49: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
+	38, // 50: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	26, // 51: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	30, // 52: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	30, // 53: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	9,  // 54: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	4,  // 55: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	31, // 56: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	32, // 57: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	33, // 58: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	34, // 59: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	35, // 60: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	36, // 61: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	39, // 62: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	51, // 63: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	47, // 64: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	47, // 65: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
+	47, // 66: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	41, // 67: onelog.node.v1.Node.RetainLog:input_type -> onelog.node.v1.RetainLogRequest
+	40, // 68: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	42, // 69: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
+	40, // 70: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	52, // 71: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	4,  // 72: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	28, // 73: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	4,  // 74: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	4,  // 75: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	4,  // 76: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	9,  // 77: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	14, // 78: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	4,  // 79: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	4,  // 80: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	4,  // 81: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	4,  // 82: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	4,  // 83: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	4,  // 84: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	46, // 85: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	51, // 86: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	49, // 87: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
+	50, // 88: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	4,  // 89: onelog.node.v1.Node.RetainLog:output_type -> onelog.node.v1.Empty
+	51, // 90: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	43, // 91: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
+	53, // 92: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	53, // 93: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	4,  // 94: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	73, // [73:95] is the sub-list for method output_type
+	51, // [51:73] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -5047,8 +5125,8 @@ func file_onelog_node_v1_node_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
-			NumEnums:      3,
-			NumMessages:   56,
+			NumEnums:      4,
+			NumMessages:   57,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -91,8 +91,8 @@ type NodeClient interface {
 	RetainLog(ctx context.Context, in *RetainLogRequest, opts ...grpc.CallOption) (*Empty, error)
 	// ReadShard streams a linearizable snapshot. The node must lead the shard.
 	ReadShard(ctx context.Context, in *ShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SnapshotChunk], error)
-	// TakeCut runs the two steps of a cut on the shards that the node leads: see shard.Cut. The first request names
-	// them, and gets an empty response. The second is empty, and gets their positions. It needs format version 5.
+	// TakeCut runs the steps of a cut on the shards that the node leads: see shard.Cut. Each request gets one
+	// response. It needs format version 5.
 	TakeCut(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[CutRequest, CutResponse], error)
 	// StartChecksum commits an entry at which every replica checksums its state.
 	// The node must lead the shard. The result has only the index.
@@ -413,8 +413,8 @@ type NodeServer interface {
 	RetainLog(context.Context, *RetainLogRequest) (*Empty, error)
 	// ReadShard streams a linearizable snapshot. The node must lead the shard.
 	ReadShard(*ShardRequest, grpc.ServerStreamingServer[SnapshotChunk]) error
-	// TakeCut runs the two steps of a cut on the shards that the node leads: see shard.Cut. The first request names
-	// them, and gets an empty response. The second is empty, and gets their positions. It needs format version 5.
+	// TakeCut runs the steps of a cut on the shards that the node leads: see shard.Cut. Each request gets one
+	// response. It needs format version 5.
 	TakeCut(grpc.BidiStreamingServer[CutRequest, CutResponse]) error
 	// StartChecksum commits an entry at which every replica checksums its state.
 	// The node must lead the shard. The result has only the index.
