@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,19 +98,31 @@ func (c *Client) readNodeChanges(ctx context.Context, address string, request *o
 	defer connection.Close()
 	ctx, cancel := context.WithCancelCause(metadata.AppendToOutgoingContext(ctx, rpc.ClusterIDHeader, strconv.FormatUint(c.finder.ClusterID, 10)))
 	defer cancel(nil)
-	timer := time.AfterFunc(firstBatchTimeout, func() { cancel(errors.New("the node has sent no batch in time")) })
-	defer timer.Stop()
-	stream, err := onelogv1.NewFeedClient(connection).ReadChanges(ctx, request)
-	for err == nil {
-		var batch *onelogv1.ChangeBatch
-		if batch, err = stream.Recv(); err == nil {
-			timer.Stop()
-			err = handle(batch)
-			timer.Reset(feedSilenceTimeout)
+	// The next batch is decoded while handle runs.
+	batches := make(chan *onelogv1.ChangeBatch)
+	var receiveErr error
+	go func() {
+		defer close(batches)
+		timer := time.AfterFunc(firstBatchTimeout, func() { cancel(errors.New("the node has sent no batch in time")) })
+		defer timer.Stop()
+		stream, err := onelogv1.NewFeedClient(connection).ReadChanges(ctx, request)
+		for err == nil {
+			var batch *onelogv1.ChangeBatch
+			if batch, err = stream.Recv(); err == nil {
+				timer.Stop()
+				batches <- batch
+				timer.Reset(feedSilenceTimeout)
+			}
+		}
+		receiveErr = err
+	}()
+	for batch := range batches {
+		if ctx.Err() != nil {
+			continue
+		}
+		if err := handle(batch); err != nil {
+			cancel(err)
 		}
 	}
-	if ctx.Err() != nil {
-		return context.Cause(ctx)
-	}
-	return err
+	return cmp.Or(context.Cause(ctx), receiveErr)
 }

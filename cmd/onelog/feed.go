@@ -147,7 +147,8 @@ func (f *feedCommand) readArchive(ctx context.Context, source backup.Directory) 
 	consumer := feed.Consumer{Send: f.output.printBatch, Request: &onelogv1.ChangesRequest{
 		Prefix: []byte(f.options.Prefix), Cursor: f.output.cursor, ConsumerIndex: f.options.ConsumerIndex, ConsumerCount: f.options.ConsumerCount,
 	}}
-	return feed.Replay(ctx, source, consumer, f.since, f.until)
+	err := feed.Replay(ctx, source, consumer, f.since, f.until)
+	return cmp.Or(f.output.finishWrite(), err)
 }
 
 // readCluster continues after the output's cursor.
@@ -184,7 +185,7 @@ func (f *feedCommand) readCluster(ctx context.Context) error {
 		return f.output.printBatch(batch)
 	})
 	if errors.Is(err, context.Canceled) {
-		return context.Cause(ctx)
+		err = context.Cause(ctx)
 	}
-	return err
+	return cmp.Or(f.output.finishWrite(), err)
 }

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/dorellpay/onelog/internal/jsonapi"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -23,7 +25,11 @@ const cursorSaveInterval = 250 * time.Millisecond
 type feedOutput struct {
 	writer                   io.Writer
 	printsCursors, endsAtCut bool
-	lines                    []byte
+	// A batch is formatted in lines while the previous one is written from writtenLines.
+	lines, writtenLines []byte
+	// write is the running write. It owns the remaining fields until finishWrite.
+	write errgroup.Group
+
 	// cursor is that of the last batch that was written.
 	cursor string
 
@@ -52,16 +58,30 @@ func (o *feedOutput) openCursorFile(path string) (err error) {
 
 func (o *feedOutput) closeCursorFile() error { return errors.Join(o.saveCursor(), o.lock.Close()) }
 
+// printBatch returns the error of the previous batch. The caller must call finishWrite after the last one.
 func (o *feedOutput) printBatch(batch *onelogv1.ChangeBatch) error {
-	if o.lines = jsonapi.AppendChangeLines(o.lines[:0], batch, o.printsCursors); len(o.lines) > 0 {
-		if _, err := o.writer.Write(o.lines); err != nil {
+	o.lines = jsonapi.AppendChangeLines(o.lines[:0], batch, o.printsCursors)
+	if err := o.finishWrite(); err != nil {
+		return err
+	}
+	o.lines, o.writtenLines = o.writtenLines, o.lines
+	o.write.Go(func() error { return o.writeLines(batch) })
+	if batch.Cut != nil && o.endsAtCut {
+		return errCutReached
+	}
+	return nil
+}
+
+// finishWrite returns the first error of any write.
+func (o *feedOutput) finishWrite() error { return o.write.Wait() }
+
+func (o *feedOutput) writeLines(batch *onelogv1.ChangeBatch) error {
+	if len(o.writtenLines) > 0 {
+		if _, err := o.writer.Write(o.writtenLines); err != nil {
 			return err
 		}
 	}
 	o.cursor = batch.Cursor
-	if batch.Cut != nil && o.endsAtCut {
-		return errCutReached
-	}
 	// A batch without changes may begin a shard's snapshot, whose records must not precede that cursor.
 	if len(batch.ChangeSets) == 0 || time.Since(o.saveTime) >= cursorSaveInterval {
 		return o.saveCursor()

@@ -4,6 +4,7 @@ import (
 	"encoding/base64"
 	"encoding/binary"
 	"encoding/hex"
+	"slices"
 	"strconv"
 	"time"
 	"unicode/utf8"
@@ -73,10 +74,28 @@ func appendChange(line []byte, change *onelogv1.Change, expiryTime *timeFormatte
 	return append(line, '}')
 }
 
+// isPlainText reports whether text has only ASCII characters that need no escape. It tests eight at a time.
+func isPlainText(text []byte) bool {
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	var found uint64
+	for ; len(text) >= 8; text = text[8:] {
+		// A term has a high bit for a byte that is above 0x7E, is below a space, or equals the character. Only such a byte causes a carry.
+		word := binary.LittleEndian.Uint64(text)
+		found |= word | (word + ones) | (word - ' '*ones) | ((word ^ '"'*ones) - ones) | ((word ^ '\\'*ones) - ones)
+	}
+	return found&highBits == 0 && !slices.ContainsFunc(text, func(character byte) bool { return !isPlainCharacter(character) })
+}
+
+func isPlainCharacter(character byte) bool {
+	return character >= ' ' && character < 0x7F && character != '"' && character != '\\'
+}
+
 // appendBytesField follows the rule of encodeBytes.
 func appendBytesField(line []byte, name string, data []byte) []byte {
 	line = append(append(line, `,"`...), name...)
-	if utf8.Valid(data) {
+	if isPlainText(data) {
+		return append(append(append(line, `":"`...), data...), '"')
+	} else if utf8.Valid(data) {
 		return appendString(append(line, `":`...), data)
 	}
 	return append(base64.StdEncoding.AppendEncode(append(line, `_base64":"`...), data), '"')
@@ -88,7 +107,7 @@ func appendString(line, text []byte) []byte {
 	start := 0
 	for index := 0; index < len(text); {
 		character, size := rune(text[index]), 1
-		if character >= ' ' && character < 0x7F && character != '"' && character != '\\' {
+		if isPlainCharacter(text[index]) {
 			index++
 			continue
 		}

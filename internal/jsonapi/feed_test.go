@@ -1,6 +1,7 @@
 package jsonapi
 
 import (
+	"bytes"
 	"encoding/json"
 	"testing"
 	"time"
@@ -29,4 +30,16 @@ func TestAppendChangeLines_RoundTripsAnyBytesAndTimesInOneLine(t *testing.T) {
 		require.Equal(t, []Record{expected}, decoded.Changes)
 		require.EqualValues(t, set.TimeMs, decoded.Time.UnixMilli())
 	})
+}
+
+func TestIsPlainText_AgreesWithItsCharactersAtEachOffset(t *testing.T) {
+	for _, filler := range []string{" ", "!", "#", "]", "~"} {
+		for offset := range 18 {
+			for character := range 256 {
+				text := bytes.Repeat([]byte(filler), 18)
+				text[offset] = byte(character)
+				require.Equal(t, isPlainCharacter(text[offset]), isPlainText(text), "%q", text)
+			}
+		}
+	}
 }
