@@ -45,7 +45,7 @@ func TestSegment_IsReadOnlyWithOneOfItsPrivateKeys(t *testing.T) {
 	require.ErrorIs(t, writer.CreateSegment(t.Context(), 1, data[1:]), ErrConflict)
 	require.NoError(t, writer.VerifySegment(t.Context(), 7, 1))
 	for index, identity := range append(identities, "") {
-		segment, err := openArchive(t, directory, Keys{Identities: identity}).ReadSegment(t.Context(), manifest, 1)
+		segment, err := openArchive(t, directory, Keys{Identities: identity}).ReadSegment(t.Context(), manifest, 1, nil)
 		if index < 2 {
 			require.NoError(t, err)
 			require.Equal(t, secret, segment.Body.Shards[0].Batch.Entries)
@@ -57,6 +57,60 @@ func TestSegment_IsReadOnlyWithOneOfItsPrivateKeys(t *testing.T) {
 		_, err := Open(disk.NewOS(), directory, keys)
 		require.Error(t, err)
 		require.NotContains(t, err.Error(), identities[0][20:])
+	}
+}
+
+// countingStore counts the bytes that ranges ask for.
+type countingStore struct {
+	objectstore.Store
+	sizeBytes int64
+}
+
+func (s *countingStore) OpenRange(ctx context.Context, name string, offset, size int64) (io.ReadCloser, error) {
+	s.sizeBytes += size
+	return s.Store.OpenRange(ctx, name, offset, size)
+}
+
+func TestReadSegment_ReadsOnlyTheBlocksOfItsShardsAndReportsTheirDamage(t *testing.T) {
+	const shardCount, entrySize = 40, segmentBlockSize / 2
+	directory, manifest, random := t.TempDir(), &Manifest{ArchiveID: 7}, rand.NewChaCha8([32]byte{})
+	opened := openArchive(t, directory, Keys{})
+	expected := Segment{Header: &nodev1.SegmentHeader{ArchiveId: 7, Sequence: 1}, Body: &nodev1.SegmentBody{}}
+	// The header exceeds the first read.
+	for range firstReadSize / 8 {
+		expected.Header.Ranges = append(expected.Header.Ranges, &nodev1.LogRange{HistoryNumber: random.Uint64()})
+	}
+	for index := range uint32(shardCount) {
+		batch := &nodev1.EntryBatch{Entries: make([]byte, entrySize)}
+		_, _ = random.Read(batch.Entries)
+		expected.Body.Shards = append(expected.Body.Shards, &nodev1.SegmentBody_Shard{ShardId: 2 * (index + 1), Batch: batch})
+	}
+	data, err := opened.EncodeSegment(expected)
+	require.NoError(t, err)
+	require.NoError(t, opened.CreateSegment(t.Context(), 1, data))
+	store := &countingStore{Store: opened.store}
+	opened.store = store
+	for _, test := range []struct{ shardIDs, expectedIDs []uint32 }{
+		{[]uint32{1}, []uint32{2, 4}}, {[]uint32{4, 5}, []uint32{2, 4, 6, 8}}, {[]uint32{12, 42, 80, 81}, []uint32{10, 12, 42, 44, 78, 80}}, {[]uint32{81}, nil},
+	} {
+		store.sizeBytes = 0
+		actual, err := opened.ReadSegment(t.Context(), manifest, 1, test.shardIDs)
+		require.NoError(t, err)
+		require.True(t, expected.Header.EqualVT(actual.Header))
+		require.Len(t, actual.Body.Shards, len(test.expectedIDs))
+		for index, shardID := range test.expectedIDs {
+			require.True(t, expected.Body.Shards[shardID/2-1].EqualVT(actual.Body.Shards[index]), "shard %d", shardID)
+		}
+		require.Less(t, store.sizeBytes, int64(len(test.expectedIDs)+1)*entrySize)
+	}
+	flipped := bytes.Clone(data)
+	flipped[len(data)-100] ^= 1
+	for _, damaged := range [][]byte{flipped, data[:len(data)-1], data[:len(data)/2], data[:firstReadSize], data[:3], nil} {
+		require.NoError(t, os.WriteFile(directory+"/"+getSegmentName(1), damaged, 0o600))
+		_, err := opened.ReadSegment(t.Context(), manifest, 1, []uint32{2 * shardCount})
+		require.ErrorIs(t, err, ErrDamaged, "%d bytes", len(damaged))
+		require.NotErrorIs(t, err, io.EOF)
+		require.ErrorIs(t, opened.VerifySegment(t.Context(), 7, 1), ErrDamaged)
 	}
 }
 

@@ -61,41 +61,57 @@ func (k Keys) parseKeys() (parsed parsedKeys, _ error) {
 	return parsed, nil
 }
 
+func newCompressor(output io.Writer) (*zstd.Encoder, error) {
+	return zstd.NewWriter(output, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowSize))
+}
+
+// encryptStream encrypts what write produces, if there are recipients.
+func (a *Archive) encryptStream(output io.Writer, write func(io.Writer) error) error {
+	if !a.IsEncrypted() {
+		return write(output)
+	}
+	encrypter, err := age.Encrypt(output, a.keys.recipients...)
+	if err == nil {
+		err = write(encrypter)
+	}
+	if err != nil {
+		return err
+	}
+	return encrypter.Close()
+}
+
 // encodeStream compresses what write produces, and encrypts it if there are recipients.
-func (a *Archive) encodeStream(output io.Writer, write func(io.Writer) error) (err error) {
-	finishEncryption := func() error { return nil }
-	if a.IsEncrypted() {
-		encrypter, err := age.Encrypt(output, a.keys.recipients...)
+func (a *Archive) encodeStream(output io.Writer, write func(io.Writer) error) error {
+	return a.encryptStream(output, func(output io.Writer) error {
+		compressor, err := newCompressor(output)
+		if err == nil {
+			err = write(compressor)
+		}
 		if err != nil {
 			return err
 		}
-		output, finishEncryption = encrypter, encrypter.Close
+		return compressor.Close()
+	})
+}
+
+func (a *Archive) decryptStream(input io.Reader, isEncrypted bool) (io.Reader, error) {
+	if !isEncrypted {
+		return input, nil
+	} else if len(a.keys.identities) == 0 {
+		return nil, retry.MarkPermanent(ErrNoIdentity)
 	}
-	compressor, err := zstd.NewWriter(output, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowSize))
-	if err == nil {
-		err = write(compressor)
+	input, err := age.Decrypt(input, a.keys.identities...)
+	if _, isOtherKey := errors.AsType[*age.NoIdentityMatchError](err); isOtherKey {
+		return nil, retry.MarkPermanent(ErrNoIdentity)
 	}
-	if err == nil {
-		err = compressor.Close()
-	}
-	if err == nil {
-		err = finishEncryption()
-	}
-	return err
+	return input, err
 }
 
 // decodeStream is the inverse of encodeStream.
-func (a *Archive) decodeStream(input io.Reader, isEncrypted bool, read func(io.Reader) error) (err error) {
-	if isEncrypted {
-		if len(a.keys.identities) == 0 {
-			return retry.MarkPermanent(ErrNoIdentity)
-		}
-		input, err = age.Decrypt(input, a.keys.identities...)
-		if _, isOtherKey := errors.AsType[*age.NoIdentityMatchError](err); isOtherKey {
-			return retry.MarkPermanent(ErrNoIdentity)
-		} else if err != nil {
-			return err
-		}
+func (a *Archive) decodeStream(input io.Reader, isEncrypted bool, read func(io.Reader) error) error {
+	input, err := a.decryptStream(input, isEncrypted)
+	if err != nil {
+		return err
 	}
 	decompressor, err := zstd.NewReader(input, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxWindow(windowSize))
 	if err != nil {
@@ -148,9 +164,17 @@ func WithProgress(ctx context.Context, onProgress func()) context.Context {
 // consumerError is an error that does not come from the object.
 type consumerError struct{ error }
 
+// byteRange is a part of an object. Its zero value is the whole object.
+type byteRange struct{ offset, size int64 }
+
 // readObject reports each error of decode as damage, unless it is a consumerError or has another known cause.
-func (a *Archive) readObject(ctx context.Context, name string, decode func(io.Reader) error) error {
-	input, err := a.store.Open(ctx, name)
+func (a *Archive) readObject(ctx context.Context, name string, part byteRange, decode func(io.Reader) error) (err error) {
+	var input io.ReadCloser
+	if part == (byteRange{}) {
+		input, err = a.store.Open(ctx, name)
+	} else {
+		input, err = a.store.OpenRange(ctx, name, part.offset, part.size)
+	}
 	if err != nil {
 		return a.convertOpenError(name, err)
 	}

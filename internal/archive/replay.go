@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"runtime"
 	"slices"
 
@@ -88,7 +89,7 @@ func (s *Source) applySegments(ctx context.Context, shards []*replayedShard, fir
 			return shards[index].writeRun(s.runFile)
 		})
 	}
-	reader := s.archive.NewSegmentReader(ctx, s.Point, firstSegment, s.Point.LastSegment)
+	reader := s.archive.NewSegmentReader(ctx, s.Point, firstSegment, s.Point.LastSegment, slices.Collect(maps.Keys(s.shards)))
 	defer reader.Close()
 	for appliedBytes := int64(0); ; {
 		segment, err := reader.ReadSegment()

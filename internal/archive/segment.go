@@ -5,12 +5,13 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 
 	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
 
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -20,6 +21,10 @@ const (
 	segmentPrefix = "log/"
 	// SegmentSize is the size of the entries at which a writer ends a segment. maxSegmentSize bounds the allocations of a reader.
 	SegmentSize, maxSegmentSize = 32 << 20, 1 << 30
+	// A block ends with the shard that brings its entries to segmentBlockSize.
+	segmentBlockSize = 512 << 10
+	// firstReadSize bytes have the header of about 3,000 shards.
+	firstReadSize = 64 << 10
 	// prefetchCount segments are read and decoded at a time.
 	prefetchCount = 8
 )
@@ -35,21 +40,40 @@ type Segment struct {
 	Body   *nodev1.SegmentBody
 }
 
-// EncodeSegment returns the size of the header, the header in an envelope, and the body. It sets the header's BodySha256.
+// EncodeSegment returns the size of the header, the header in an envelope, and the blocks. It sets the header's Blocks.
+// A block has consecutive shards, as a node of a new cluster does. So such a node reads only about its share of the log.
 func (a *Archive) EncodeSegment(segment Segment) ([]byte, error) {
-	var body bytes.Buffer
-	err := a.encodeStream(&body, func(output io.Writer) error {
-		encoded, err := segment.Body.MarshalVT()
-		if err == nil {
-			_, err = output.Write(encoded)
+	compressor, err := newCompressor(nil)
+	if err != nil {
+		return nil, err
+	}
+	var blocks bytes.Buffer
+	var compressed []byte
+	segment.Header.Blocks = nil
+	for shards := segment.Body.Shards; len(shards) > 0; {
+		body, offset := &nodev1.SegmentBody{}, blocks.Len()
+		for size := 0; len(shards) > 0 && size < segmentBlockSize; shards = shards[1:] {
+			body.Shards, size = append(body.Shards, shards[0]), size+shards[0].SizeVT()
 		}
-		return err
-	})
-	sum := sha256.Sum256(body.Bytes())
-	segment.Header.BodySha256 = sum[:]
-	header, headerErr := segment.Header.MarshalVT()
+		encoded, err := body.MarshalVT()
+		if err != nil {
+			return nil, err
+		}
+		compressed = compressor.EncodeAll(encoded, compressed[:0])
+		if err := a.encryptStream(&blocks, func(output io.Writer) error {
+			_, err := output.Write(compressed)
+			return err
+		}); err != nil {
+			return nil, err
+		}
+		sum := sha256.Sum256(blocks.Bytes()[offset:])
+		segment.Header.Blocks = append(segment.Header.Blocks, &nodev1.SegmentBlock{
+			LastShardId: body.Shards[len(body.Shards)-1].ShardId, SizeBytes: uint64(blocks.Len() - offset), Sha256: sum[:],
+		})
+	}
+	header, err := segment.Header.MarshalVT()
 	header = disk.EncodeFile(FirstFormatVersion, s2.Encode(nil, header))
-	return append(append(binary.LittleEndian.AppendUint32(nil, uint32(len(header))), header...), body.Bytes()...), errors.Join(err, headerErr)
+	return slices.Concat(binary.LittleEndian.AppendUint32(nil, uint32(len(header))), header, blocks.Bytes()), err
 }
 
 // CreateSegment stores the result of EncodeSegment. It is idempotent, and returns ErrConflict if another segment has the number.
@@ -68,69 +92,114 @@ func (a *Archive) FindLastSegment(ctx context.Context, minSequence uint64) (uint
 	return minSequence, err
 }
 
-// readSegment passes the stored body to decodeBody and checks it, unless that is nil.
-func (a *Archive) readSegment(ctx context.Context, archiveID, sequence uint64, decodeBody func(io.Reader) error) (*nodev1.SegmentHeader, error) {
+// readHeader also returns the offset of the first block.
+func (a *Archive) readHeader(ctx context.Context, archiveID, sequence uint64) (_ *nodev1.SegmentHeader, endOffset int64, _ error) {
+	const prefixSize = 4
 	name, header := getSegmentName(sequence), &nodev1.SegmentHeader{}
-	return header, a.readObject(ctx, name, func(input io.Reader) error {
-		if err := a.decodeHeader(name, input, header); err != nil {
-			return err
-		}
-		if header.ArchiveId != archiveID || header.Sequence != sequence {
-			return fmt.Errorf("it is segment %d of archive %d, expected segment %d of archive %d", header.Sequence, header.ArchiveId, sequence, archiveID)
-		}
-		if decodeBody == nil {
-			return nil
-		}
-		body, err := io.ReadAll(io.LimitReader(input, maxSegmentSize))
-		if sum := sha256.Sum256(body); err == nil && !bytes.Equal(sum[:], header.BodySha256) {
-			return fmt.Errorf("its body has SHA-256 %x, expected %x", sum, header.BodySha256)
-		} else if err != nil {
-			return err
-		}
-		return decodeBody(bytes.NewReader(body))
-	})
-}
-
-func (a *Archive) decodeHeader(name string, input io.Reader, header *nodev1.SegmentHeader) error {
-	var size uint32
-	if err := binary.Read(input, binary.LittleEndian, &size); err != nil {
+	var data bytes.Buffer
+	readPart := func(input io.Reader) error {
+		_, err := data.ReadFrom(input)
 		return err
 	}
-	data, err := io.ReadAll(io.LimitReader(input, int64(min(size, maxMetadataSize))))
-	if err == nil {
-		data, err = a.decodeEnvelope(name, data)
+	err := a.readObject(ctx, name, byteRange{0, firstReadSize}, readPart)
+	if endOffset = prefixSize; data.Len() >= prefixSize {
+		endOffset += int64(min(binary.LittleEndian.Uint32(data.Bytes()), maxMetadataSize))
 	}
-	if err == nil {
-		data, err = s2.Decode(nil, data)
+	if err == nil && data.Len() == firstReadSize && endOffset > firstReadSize {
+		err = a.readObject(ctx, name, byteRange{firstReadSize, endOffset - firstReadSize}, readPart)
 	}
 	if err != nil {
-		return err
+		return header, 0, err
+	} else if int64(data.Len()) < endOffset {
+		return header, 0, a.newDamageError(name, io.ErrUnexpectedEOF)
 	}
-	return header.UnmarshalVT(data)
+	payload, err := a.decodeEnvelope(name, data.Bytes()[prefixSize:endOffset])
+	if err != nil {
+		return header, 0, err
+	}
+	if payload, err = s2.Decode(nil, payload); err == nil {
+		err = header.UnmarshalVT(payload)
+	}
+	if err == nil && (header.ArchiveId != archiveID || header.Sequence != sequence) {
+		err = fmt.Errorf("it is segment %d of archive %d, expected segment %d of archive %d", header.Sequence, header.ArchiveId, sequence, archiveID)
+	}
+	if err != nil {
+		return header, 0, a.newDamageError(name, err)
+	}
+	return header, endOffset, nil
 }
 
 // ReadHeader reads only the header of a segment.
 func (a *Archive) ReadHeader(ctx context.Context, archiveID, sequence uint64) (*nodev1.SegmentHeader, error) {
-	return a.readSegment(ctx, archiveID, sequence, nil)
+	header, _, err := a.readHeader(ctx, archiveID, sequence)
+	return header, err
+}
+
+// readBlocks passes decode the checked, stored bytes of each block that may have one of the sorted shardIDs, or with
+// nil of all. They are valid during that call only. Adjacent blocks share a request.
+func (a *Archive) readBlocks(ctx context.Context, archiveID, sequence uint64, shardIDs []uint32, decode func([]byte) error) (*nodev1.SegmentHeader, error) {
+	header, offset, err := a.readHeader(ctx, archiveID, sequence)
+	var stored bytes.Buffer
+	for blocks := header.Blocks; err == nil && len(blocks) > 0; {
+		count, size := 0, int64(0)
+		for ; count < len(blocks) && (shardIDs == nil || len(shardIDs) > 0 && shardIDs[0] <= blocks[count].LastShardId); count++ {
+			nextIndex, _ := slices.BinarySearch(shardIDs, blocks[count].LastShardId+1)
+			shardIDs, size = shardIDs[nextIndex:], size+int64(blocks[count].SizeBytes)
+		}
+		if count == 0 {
+			blocks, offset = blocks[1:], offset+int64(blocks[0].SizeBytes)
+			continue
+		}
+		err = a.readObject(ctx, getSegmentName(sequence), byteRange{offset, size}, func(input io.Reader) error {
+			for _, block := range blocks[:count] {
+				stored.Reset()
+				if _, err := io.CopyN(&stored, input, int64(min(block.SizeBytes, maxSegmentSize))); err != nil {
+					return err
+				}
+				if sum := sha256.Sum256(stored.Bytes()); !bytes.Equal(sum[:], block.Sha256) {
+					return fmt.Errorf("the block up to shard %d has SHA-256 %x, expected %x", block.LastShardId, sum, block.Sha256)
+				}
+				if err := decode(stored.Bytes()); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		blocks, offset = blocks[count:], offset+size
+	}
+	return header, err
 }
 
 // VerifySegment checks the stored bytes of a segment.
 func (a *Archive) VerifySegment(ctx context.Context, archiveID, sequence uint64) error {
-	_, err := a.readSegment(ctx, archiveID, sequence, func(io.Reader) error { return nil })
+	_, err := a.readBlocks(ctx, archiveID, sequence, nil, func([]byte) error { return nil })
 	return err
 }
 
-// ReadSegment reads a segment of the archive that has manifest.
-func (a *Archive) ReadSegment(ctx context.Context, manifest *Manifest, sequence uint64) (segment Segment, err error) {
-	segment.Body = &nodev1.SegmentBody{}
-	segment.Header, err = a.readSegment(ctx, manifest.ArchiveID, sequence, func(input io.Reader) error {
-		return a.decodeStream(input, manifest.IsEncrypted, func(decoded io.Reader) error {
-			data, err := io.ReadAll(io.LimitReader(decoded, maxSegmentSize))
-			if err != nil {
-				return err
-			}
-			return segment.Body.UnmarshalVTUnsafe(data)
-		})
+// ReadSegment reads a segment of the archive that has manifest. Its body has at least the sorted shardIDs, or with nil all shards.
+func (a *Archive) ReadSegment(ctx context.Context, manifest *Manifest, sequence uint64, shardIDs []uint32) (Segment, error) {
+	segment := Segment{Body: &nodev1.SegmentBody{}}
+	decompressor, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxSegmentSize))
+	if err != nil {
+		return segment, err
+	}
+	defer decompressor.Close()
+	var compressed bytes.Buffer
+	segment.Header, err = a.readBlocks(ctx, manifest.ArchiveID, sequence, shardIDs, func(stored []byte) error {
+		compressed.Reset()
+		input, err := a.decryptStream(bytes.NewReader(stored), manifest.IsEncrypted)
+		if err == nil {
+			_, err = compressed.ReadFrom(input)
+		}
+		if err != nil {
+			return err
+		}
+		encoded, err := decompressor.DecodeAll(compressed.Bytes(), nil)
+		if err != nil {
+			return err
+		}
+		// This appends to the shards of the earlier blocks.
+		return segment.Body.UnmarshalVTUnsafe(encoded)
 	})
 	return segment, err
 }
@@ -139,6 +208,7 @@ func (a *Archive) ReadSegment(ctx context.Context, manifest *Manifest, sequence 
 type SegmentReader struct {
 	archive                    *Archive
 	manifest                   *Manifest
+	shardIDs                   []uint32
 	nextSequence, lastSequence uint64
 	ctx                        context.Context
 	cancel                     context.CancelFunc
@@ -151,9 +221,9 @@ type segmentResult struct {
 	err     error
 }
 
-// NewSegmentReader reads the segments from first to last until ctx ends. The caller closes it.
-func (a *Archive) NewSegmentReader(ctx context.Context, manifest *Manifest, first, last uint64) *SegmentReader {
-	reader := &SegmentReader{archive: a, manifest: manifest, nextSequence: first, lastSequence: last}
+// NewSegmentReader reads the segments from first to last until ctx ends. They have at least shardIDs. The caller closes it.
+func (a *Archive) NewSegmentReader(ctx context.Context, manifest *Manifest, first, last uint64, shardIDs []uint32) *SegmentReader {
+	reader := &SegmentReader{archive: a, manifest: manifest, shardIDs: slices.Sorted(slices.Values(shardIDs)), nextSequence: first, lastSequence: last}
 	reader.ctx, reader.cancel = context.WithCancel(ctx)
 	return reader
 }
@@ -164,7 +234,7 @@ func (r *SegmentReader) ReadSegment() (Segment, error) {
 		result, sequence := make(chan segmentResult, 1), r.nextSequence
 		r.pending = append(r.pending, result)
 		go func() {
-			segment, err := r.archive.ReadSegment(r.ctx, r.manifest, sequence)
+			segment, err := r.archive.ReadSegment(r.ctx, r.manifest, sequence, r.shardIDs)
 			result <- segmentResult{segment, err}
 		}()
 	}

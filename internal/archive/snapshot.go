@@ -149,7 +149,7 @@ func (a *Archive) ReadDescription(ctx context.Context, name string) (file ShardF
 
 // readFile passes the stored bytes of a snapshot to decode, and then compares all of them with file.
 func (a *Archive) readFile(ctx context.Context, file ShardFile, decode func(io.Reader) error) error {
-	return a.readObject(ctx, file.GetName(), func(input io.Reader) error {
+	return a.readObject(ctx, file.GetName(), byteRange{}, func(input io.Reader) error {
 		digest := newDigest()
 		buffered := bufio.NewReaderSize(io.TeeReader(input, digest), bufferSize)
 		if err := decode(buffered); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -87,7 +88,7 @@ func (d Directory) OpenLog(ctx context.Context, positions []*nodev1.CutPosition)
 	if err != nil {
 		return nil, err
 	}
-	r.segments = opened.NewSegmentReader(ctx, newest, first, last)
+	r.segments = opened.NewSegmentReader(ctx, newest, first, last, slices.Collect(maps.Keys(r.positions)))
 	return r, nil
 }
 

@@ -91,6 +91,17 @@ func (d directoryStore) Open(_ context.Context, name string) (io.ReadCloser, err
 	return file, retry.MarkPermanent(err)
 }
 
+func (d directoryStore) OpenRange(_ context.Context, name string, offset, size int64) (io.ReadCloser, error) {
+	file, err := d.fs.Open(d.fs.PathJoin(d.root, name))
+	if err != nil {
+		return nil, retry.MarkPermanent(err)
+	}
+	return struct {
+		io.Reader
+		io.Closer
+	}{io.NewSectionReader(file, offset, size), file}, nil
+}
+
 func (d directoryStore) List(_ context.Context, prefix, startAfter string) (objects []Object, _ error) {
 	directory, _ := path.Split(prefix)
 	names, err := d.fs.List(d.fs.PathJoin(d.root, directory))

@@ -31,6 +31,8 @@ type Store interface {
 	CreateExclusive(ctx context.Context, name string, data []byte) error
 	// Open returns an error that wraps os.ErrNotExist for an absent object.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
+	// OpenRange is Open for size bytes at offset, or those of them that the object has. size is positive.
+	OpenRange(ctx context.Context, name string, offset, size int64) (io.ReadCloser, error)
 	// List returns, ordered by name, the objects whose names begin with prefix and exceed startAfter. It does not
 	// descend below prefix's directory, and may include subdirectories and the temporary files of a failed Create.
 	List(ctx context.Context, prefix, startAfter string) ([]Object, error)

@@ -112,13 +112,30 @@ func (r *objectReader) Read(data []byte) (int, error) {
 }
 
 func (b *bucketStore) Open(ctx context.Context, name string) (io.ReadCloser, error) {
-	body, info, _, err := b.client.GetObject(ctx, b.bucket, b.prefix+name, minio.GetObjectOptions{})
+	return b.openObject(ctx, name, 0, minio.GetObjectOptions{})
+}
+
+func (b *bucketStore) OpenRange(ctx context.Context, name string, offset, size int64) (io.ReadCloser, error) {
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+size-1); err != nil {
+		return nil, err
+	}
+	reader, err := b.openObject(ctx, name, offset, options)
+	if response, _ := errors.AsType[minio.ErrorResponse](err); response.StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		return http.NoBody, nil
+	}
+	return reader, err
+}
+
+// openObject takes options whose range begins at firstOffset.
+func (b *bucketStore) openObject(ctx context.Context, name string, firstOffset int64, options minio.GetObjectOptions) (io.ReadCloser, error) {
+	body, info, _, err := b.client.GetObject(ctx, b.bucket, b.prefix+name, options)
 	if err != nil {
 		return nil, b.convertError("read", name, err)
 	}
 	return &objectReader{ReadCloser: body, size: info.Size, openAt: func(offset int64) (io.ReadCloser, error) {
 		var options minio.GetObjectOptions
-		if err := options.SetRange(offset, info.Size-1); err != nil {
+		if err := options.SetRange(firstOffset+offset, firstOffset+info.Size-1); err != nil {
 			return nil, err
 		}
 		body, _, _, err := b.client.GetObject(ctx, b.bucket, b.prefix+name, options)

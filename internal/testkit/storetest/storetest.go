@@ -3,6 +3,7 @@ package storetest
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -44,6 +45,13 @@ func CheckContract(t *testing.T, store objectstore.Store, writerCount int) {
 	stored, err := objectstore.ReadObject(ctx, store, "large", 1<<30)
 	require.NoError(t, err)
 	require.True(t, bytes.Equal(large, stored))
+	for offset, expected := range map[int]string{0: "0123", 7: "7890", len(large) - 2: "89", len(large): "", len(large) + 5: ""} {
+		reader, err := store.OpenRange(ctx, "large", int64(offset), 4)
+		require.NoError(t, err)
+		stored, err := io.ReadAll(reader)
+		require.NoError(t, errors.Join(err, reader.Close()))
+		require.Equal(t, expected, string(stored), "offset %d", offset)
+	}
 
 	for sequence := range 3 {
 		var group sync.WaitGroup

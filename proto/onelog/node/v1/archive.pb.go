@@ -311,7 +311,8 @@ type SegmentHeader struct {
 	// The newest restore point up to this segment: the segment at whose end it is, and its cluster time. 0 before the first.
 	PointSequence uint64 `protobuf:"varint,4,opt,name=point_sequence,json=pointSequence,proto3" json:"point_sequence,omitempty"`
 	PointTimeMs   uint64 `protobuf:"varint,5,opt,name=point_time_ms,json=pointTimeMs,proto3" json:"point_time_ms,omitempty"`
-	BodySha256    []byte `protobuf:"bytes,6,opt,name=body_sha256,json=bodySha256,proto3" json:"body_sha256,omitempty"`
+	// The blocks follow the header, ordered by shard ID.
+	Blocks []*SegmentBlock `protobuf:"bytes,6,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// The segment ends at a cut that has each transaction whole or not at all.
 	HasWholeTransactions bool `protobuf:"varint,7,opt,name=has_whole_transactions,json=hasWholeTransactions,proto3" json:"has_whole_transactions,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -383,9 +384,9 @@ func (x *SegmentHeader) GetPointTimeMs() uint64 {
 	return 0
 }
 
-func (x *SegmentHeader) GetBodySha256() []byte {
+func (x *SegmentHeader) GetBlocks() []*SegmentBlock {
 	if x != nil {
-		return x.BodySha256
+		return x.Blocks
 	}
 	return nil
 }
@@ -395,6 +396,67 @@ func (x *SegmentHeader) GetHasWholeTransactions() bool {
 		return x.HasWholeTransactions
 	}
 	return false
+}
+
+// SegmentBlock describes one stored SegmentBody. It has the shards after those of the previous block, up to last_shard_id.
+type SegmentBlock struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LastShardId   uint32                 `protobuf:"varint,1,opt,name=last_shard_id,json=lastShardId,proto3" json:"last_shard_id,omitempty"`
+	SizeBytes     uint64                 `protobuf:"varint,2,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	Sha256        []byte                 `protobuf:"bytes,3,opt,name=sha256,proto3" json:"sha256,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SegmentBlock) Reset() {
+	*x = SegmentBlock{}
+	mi := &file_onelog_node_v1_archive_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SegmentBlock) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SegmentBlock) ProtoMessage() {}
+
+func (x *SegmentBlock) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_archive_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SegmentBlock.ProtoReflect.Descriptor instead.
+func (*SegmentBlock) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_archive_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SegmentBlock) GetLastShardId() uint32 {
+	if x != nil {
+		return x.LastShardId
+	}
+	return 0
+}
+
+func (x *SegmentBlock) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *SegmentBlock) GetSha256() []byte {
+	if x != nil {
+		return x.Sha256
+	}
+	return nil
 }
 
 // LogRange states that the segments have had each entry of one history in (start_index, last_index].
@@ -413,7 +475,7 @@ type LogRange struct {
 
 func (x *LogRange) Reset() {
 	*x = LogRange{}
-	mi := &file_onelog_node_v1_archive_proto_msgTypes[5]
+	mi := &file_onelog_node_v1_archive_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -425,7 +487,7 @@ func (x *LogRange) String() string {
 func (*LogRange) ProtoMessage() {}
 
 func (x *LogRange) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_archive_proto_msgTypes[5]
+	mi := &file_onelog_node_v1_archive_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -438,7 +500,7 @@ func (x *LogRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogRange.ProtoReflect.Descriptor instead.
 func (*LogRange) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_archive_proto_rawDescGZIP(), []int{5}
+	return file_onelog_node_v1_archive_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LogRange) GetHistoryNumber() uint64 {
@@ -485,7 +547,7 @@ func (x *LogRange) GetStartTerm() uint64 {
 
 type SegmentBody struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// A shard occurs at most once.
+	// Ordered by shard ID. A shard occurs at most once.
 	Shards        []*SegmentBody_Shard `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -493,7 +555,7 @@ type SegmentBody struct {
 
 func (x *SegmentBody) Reset() {
 	*x = SegmentBody{}
-	mi := &file_onelog_node_v1_archive_proto_msgTypes[6]
+	mi := &file_onelog_node_v1_archive_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +567,7 @@ func (x *SegmentBody) String() string {
 func (*SegmentBody) ProtoMessage() {}
 
 func (x *SegmentBody) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_archive_proto_msgTypes[6]
+	mi := &file_onelog_node_v1_archive_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +580,7 @@ func (x *SegmentBody) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentBody.ProtoReflect.Descriptor instead.
 func (*SegmentBody) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_archive_proto_rawDescGZIP(), []int{6}
+	return file_onelog_node_v1_archive_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SegmentBody) GetShards() []*SegmentBody_Shard {
@@ -538,7 +600,7 @@ type RestoreReplicasRequest_Replica struct {
 
 func (x *RestoreReplicasRequest_Replica) Reset() {
 	*x = RestoreReplicasRequest_Replica{}
-	mi := &file_onelog_node_v1_archive_proto_msgTypes[7]
+	mi := &file_onelog_node_v1_archive_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +612,7 @@ func (x *RestoreReplicasRequest_Replica) String() string {
 func (*RestoreReplicasRequest_Replica) ProtoMessage() {}
 
 func (x *RestoreReplicasRequest_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_archive_proto_msgTypes[7]
+	mi := &file_onelog_node_v1_archive_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +653,7 @@ type SegmentBody_Shard struct {
 
 func (x *SegmentBody_Shard) Reset() {
 	*x = SegmentBody_Shard{}
-	mi := &file_onelog_node_v1_archive_proto_msgTypes[8]
+	mi := &file_onelog_node_v1_archive_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -603,7 +665,7 @@ func (x *SegmentBody_Shard) String() string {
 func (*SegmentBody_Shard) ProtoMessage() {}
 
 func (x *SegmentBody_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_archive_proto_msgTypes[8]
+	mi := &file_onelog_node_v1_archive_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -616,7 +678,7 @@ func (x *SegmentBody_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentBody_Shard.ProtoReflect.Descriptor instead.
 func (*SegmentBody_Shard) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_archive_proto_rawDescGZIP(), []int{6, 0}
+	return file_onelog_node_v1_archive_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *SegmentBody_Shard) GetShardId() uint32 {
@@ -677,17 +739,21 @@ const file_onelog_node_v1_archive_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1d\n" +
 	"\n" +
 	"shard_file\x18\x02 \x01(\fR\tshardFile\x12*\n" +
-	"\x11finished_shard_id\x18\x03 \x01(\rR\x0ffinishedShardId\"\x9e\x02\n" +
+	"\x11finished_shard_id\x18\x03 \x01(\rR\x0ffinishedShardId\"\xb3\x02\n" +
 	"\rSegmentHeader\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\x06R\tarchiveId\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x120\n" +
 	"\x06ranges\x18\x03 \x03(\v2\x18.onelog.node.v1.LogRangeR\x06ranges\x12%\n" +
 	"\x0epoint_sequence\x18\x04 \x01(\x04R\rpointSequence\x12\"\n" +
-	"\rpoint_time_ms\x18\x05 \x01(\x04R\vpointTimeMs\x12\x1f\n" +
-	"\vbody_sha256\x18\x06 \x01(\fR\n" +
-	"bodySha256\x124\n" +
-	"\x16has_whole_transactions\x18\a \x01(\bR\x14hasWholeTransactions\"\xd2\x01\n" +
+	"\rpoint_time_ms\x18\x05 \x01(\x04R\vpointTimeMs\x124\n" +
+	"\x06blocks\x18\x06 \x03(\v2\x1c.onelog.node.v1.SegmentBlockR\x06blocks\x124\n" +
+	"\x16has_whole_transactions\x18\a \x01(\bR\x14hasWholeTransactions\"i\n" +
+	"\fSegmentBlock\x12\"\n" +
+	"\rlast_shard_id\x18\x01 \x01(\rR\vlastShardId\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\x02 \x01(\x04R\tsizeBytes\x12\x16\n" +
+	"\x06sha256\x18\x03 \x01(\fR\x06sha256\"\xd2\x01\n" +
 	"\bLogRange\x12%\n" +
 	"\x0ehistory_number\x18\x01 \x01(\x06R\rhistoryNumber\x12\x1f\n" +
 	"\vstart_index\x18\x02 \x01(\x04R\n" +
@@ -722,41 +788,43 @@ func file_onelog_node_v1_archive_proto_rawDescGZIP() []byte {
 	return file_onelog_node_v1_archive_proto_rawDescData
 }
 
-var file_onelog_node_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_onelog_node_v1_archive_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_onelog_node_v1_archive_proto_goTypes = []any{
 	(*WriteSnapshotRequest)(nil),           // 0: onelog.node.v1.WriteSnapshotRequest
 	(*VerifyPartRequest)(nil),              // 1: onelog.node.v1.VerifyPartRequest
 	(*RestoreReplicasRequest)(nil),         // 2: onelog.node.v1.RestoreReplicasRequest
 	(*ArchiveProgress)(nil),                // 3: onelog.node.v1.ArchiveProgress
 	(*SegmentHeader)(nil),                  // 4: onelog.node.v1.SegmentHeader
-	(*LogRange)(nil),                       // 5: onelog.node.v1.LogRange
-	(*SegmentBody)(nil),                    // 6: onelog.node.v1.SegmentBody
-	(*RestoreReplicasRequest_Replica)(nil), // 7: onelog.node.v1.RestoreReplicasRequest.Replica
-	(*SegmentBody_Shard)(nil),              // 8: onelog.node.v1.SegmentBody.Shard
-	(*CutPosition)(nil),                    // 9: onelog.node.v1.CutPosition
-	(*SnapshotTarget)(nil),                 // 10: onelog.node.v1.SnapshotTarget
-	(*Membership)(nil),                     // 11: onelog.node.v1.Membership
-	(*EntryBatch)(nil),                     // 12: onelog.node.v1.EntryBatch
+	(*SegmentBlock)(nil),                   // 5: onelog.node.v1.SegmentBlock
+	(*LogRange)(nil),                       // 6: onelog.node.v1.LogRange
+	(*SegmentBody)(nil),                    // 7: onelog.node.v1.SegmentBody
+	(*RestoreReplicasRequest_Replica)(nil), // 8: onelog.node.v1.RestoreReplicasRequest.Replica
+	(*SegmentBody_Shard)(nil),              // 9: onelog.node.v1.SegmentBody.Shard
+	(*CutPosition)(nil),                    // 10: onelog.node.v1.CutPosition
+	(*SnapshotTarget)(nil),                 // 11: onelog.node.v1.SnapshotTarget
+	(*Membership)(nil),                     // 12: onelog.node.v1.Membership
+	(*EntryBatch)(nil),                     // 13: onelog.node.v1.EntryBatch
 }
 var file_onelog_node_v1_archive_proto_depIdxs = []int32{
-	9,  // 0: onelog.node.v1.WriteSnapshotRequest.position:type_name -> onelog.node.v1.CutPosition
-	7,  // 1: onelog.node.v1.RestoreReplicasRequest.replicas:type_name -> onelog.node.v1.RestoreReplicasRequest.Replica
-	5,  // 2: onelog.node.v1.SegmentHeader.ranges:type_name -> onelog.node.v1.LogRange
-	8,  // 3: onelog.node.v1.SegmentBody.shards:type_name -> onelog.node.v1.SegmentBody.Shard
-	10, // 4: onelog.node.v1.RestoreReplicasRequest.Replica.target:type_name -> onelog.node.v1.SnapshotTarget
-	11, // 5: onelog.node.v1.RestoreReplicasRequest.Replica.membership:type_name -> onelog.node.v1.Membership
-	12, // 6: onelog.node.v1.SegmentBody.Shard.batch:type_name -> onelog.node.v1.EntryBatch
-	0,  // 7: onelog.node.v1.Archive.WriteSnapshot:input_type -> onelog.node.v1.WriteSnapshotRequest
-	1,  // 8: onelog.node.v1.Archive.VerifyPart:input_type -> onelog.node.v1.VerifyPartRequest
-	2,  // 9: onelog.node.v1.Archive.RestoreReplicas:input_type -> onelog.node.v1.RestoreReplicasRequest
-	3,  // 10: onelog.node.v1.Archive.WriteSnapshot:output_type -> onelog.node.v1.ArchiveProgress
-	3,  // 11: onelog.node.v1.Archive.VerifyPart:output_type -> onelog.node.v1.ArchiveProgress
-	3,  // 12: onelog.node.v1.Archive.RestoreReplicas:output_type -> onelog.node.v1.ArchiveProgress
-	10, // [10:13] is the sub-list for method output_type
-	7,  // [7:10] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	10, // 0: onelog.node.v1.WriteSnapshotRequest.position:type_name -> onelog.node.v1.CutPosition
+	8,  // 1: onelog.node.v1.RestoreReplicasRequest.replicas:type_name -> onelog.node.v1.RestoreReplicasRequest.Replica
+	6,  // 2: onelog.node.v1.SegmentHeader.ranges:type_name -> onelog.node.v1.LogRange
+	5,  // 3: onelog.node.v1.SegmentHeader.blocks:type_name -> onelog.node.v1.SegmentBlock
+	9,  // 4: onelog.node.v1.SegmentBody.shards:type_name -> onelog.node.v1.SegmentBody.Shard
+	11, // 5: onelog.node.v1.RestoreReplicasRequest.Replica.target:type_name -> onelog.node.v1.SnapshotTarget
+	12, // 6: onelog.node.v1.RestoreReplicasRequest.Replica.membership:type_name -> onelog.node.v1.Membership
+	13, // 7: onelog.node.v1.SegmentBody.Shard.batch:type_name -> onelog.node.v1.EntryBatch
+	0,  // 8: onelog.node.v1.Archive.WriteSnapshot:input_type -> onelog.node.v1.WriteSnapshotRequest
+	1,  // 9: onelog.node.v1.Archive.VerifyPart:input_type -> onelog.node.v1.VerifyPartRequest
+	2,  // 10: onelog.node.v1.Archive.RestoreReplicas:input_type -> onelog.node.v1.RestoreReplicasRequest
+	3,  // 11: onelog.node.v1.Archive.WriteSnapshot:output_type -> onelog.node.v1.ArchiveProgress
+	3,  // 12: onelog.node.v1.Archive.VerifyPart:output_type -> onelog.node.v1.ArchiveProgress
+	3,  // 13: onelog.node.v1.Archive.RestoreReplicas:output_type -> onelog.node.v1.ArchiveProgress
+	11, // [11:14] is the sub-list for method output_type
+	8,  // [8:11] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_archive_proto_init() }
@@ -771,7 +839,7 @@ func file_onelog_node_v1_archive_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_archive_proto_rawDesc), len(file_onelog_node_v1_archive_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
