@@ -83,6 +83,9 @@ until a rolling upgrade is complete, each shard is copied at its own moment, and
 		if err != nil {
 			return err
 		}
+		if command.Flags().Changed("identity") && !*check && options.Backup == nil {
+			return errors.New("--identity needs --check or --backup; to encrypt a backup, pass the public key to --encrypt-to")
+		}
 		create := backup.Create
 		if *isFromSurvivors {
 			create = func(ctx context.Context, admin *cluster.Client, directory backup.Directory, onProgress cluster.ProgressFunc) (*archive.Manifest, error) {

@@ -94,7 +94,8 @@ func (c *snapshotCopier) beginSnapshot(ctx context.Context, state *nodev1.Applie
 		// A consumer stores this cursor before it applies a record.
 		return c.sendRecords(false)
 	}
-	if earlier.historyNumber != c.position.HistoryNumber || earlier.index > state.Index {
+	if earlier.historyNumber != c.position.HistoryNumber || earlier.index > state.Index ||
+		earlier.index == state.Index && earlier.term != state.Term {
 		return &logreader.ShardError{ShardID: c.shardID, Index: earlier.index, Err: logreader.ErrHistoryChanged}
 	}
 	reader := logreader.Open(ctx, c.client, logreader.Options{OmitsCuts: true, OutageTimeout: outageTimeout, Positions: []*nodev1.CutPosition{

@@ -164,11 +164,19 @@ func TestRestore_ByTheNodesFindsEachDamagedObjectBeforeItChangesANode(t *testing
 	options.nodeCount, options.replicaCount = 3, 3
 	directory := options.shareArchive()
 	runBubble(t, options, func(s *simulation) {
-		run := s.startArchiveWith(clustertest.StartSimulatedNode(s.t, options.shardCount).Admin, directory, backup.ArchiveOptions{})
+		source := clustertest.StartSimulatedNode(s.t, options.shardCount)
+		// A segment without entries has only its header, which the command reads too.
+		stopWrites := runInBackground(s.ctx, func(ctx context.Context) {
+			for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+				_, _ = source.Client.Put(ctx, "key", nil)
+			}
+		})
+		run := s.startArchiveWith(source.Admin, directory, backup.ArchiveOptions{})
 		for range 4 {
 			run.waitForPoint(maxPointAge)
 		}
 		run.stop()
+		stopWrites()
 		_, point, err := directory.FindPoint(s.ctx, time.Time{})
 		require.NoError(s.t, err)
 		var names []string
