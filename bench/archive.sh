@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Measures one node's backup, restore and log replay through a directory.
+# Measures one node's backup, restore and log replay through a directory, and the replay on eight nodes.
 # Usage: bench/archive.sh RECORD_COUNT RECORD_SIZE LOAD_DURATION [CORE_COUNT]
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -64,3 +64,14 @@ kill "$archiver_id"
 stop_node 2
 start_node 3
 measure_command replay "$write_count" writes restore "$directory/archive"
+stop_node 3
+
+# Each of eight nodes restores an eighth of the shards.
+addresses=()
+for number in {4..11}; do
+  start_node "$number"
+  addresses+=("${endpoint[1]}")
+done
+endpoint=()
+measure_command "replay on 8 nodes" "$write_count" writes restore "$directory/archive" "${addresses[@]}"
+echo "the last node has read $(awk '/^rchar/ {print int($2 / 1048576)}' "/proc/$node_id/io") MiB"
