@@ -22,7 +22,7 @@ cannot read what it has written, and a bucket has neither append nor rename.
 | One object per second, which every restoring node reads whole | Chosen. One request, one compression and one age header a second |
 
 The price is that each node reads and decompresses the whole log, so the replay does not grow with the fleet: only applying it does. If that becomes the
-limit, split a segment by copyset.
+limit, split a segment by copyset. [That has been done since](check-of-feed-and-archive.md#a-replay-that-grows-with-the-fleet).
 
 A backup is an archive that stops at its first manifest, so both have one writer and one reader.
 
@@ -74,4 +74,4 @@ that segment's manifest. The predecessor's prune then deleted the successor's sn
 from the test's last message, was that the archiver had stalled.
 
 A prune now keeps each snapshot that is as new as one of any remaining manifest, and a writer starts again if the newest manifest is not the one that it knows.
-With the first rule alone, both seeds pass. The second covers a writer that keeps running until the missed manifest's predecessor is pruned, and has no test of its own.
+With the first rule alone, both seeds pass. The second covers a writer that keeps running until the missed manifest's predecessor is pruned.

@@ -66,4 +66,4 @@ The test on real processes got `cursor expired` when the node that served its co
 the reader. Commit `30a6215e` therefore kept all entries for one lease after a restart. It broke three simulations, and the next commit reverts it.
 The logs then showed that the reader had reached one of those replicas after its restart. The likely cause is the test's retention budget of 32 MiB: with frames
 padded to 4 KiB, that is about the 5 s after which a consumer leaves a silent node. The test now has 256 MiB.
-A restart does forget the readers until their next renewal, so a consumer that stops just then can lose that replica's entries.
+A restart did forget the readers too, which [a later check](check-of-feed-and-archive.md#finds) has changed.

@@ -1,0 +1,60 @@
+---
+kind: decision
+area: backup
+status: current
+---
+# An independent check of the feed and the archive, and what it changed
+
+## Method
+
+A model that had written none of the code read it against the manual, and then ran six nodes with two encrypted archivers on SeaweedFS, transfers with idempotency keys, and a consumer with `--archive`.
+Faults were kills, pauses, wiped disks, drains and kills of all nodes, kills and pauses of the consumer and the archivers, and prunes. The consumer's copy had each acknowledged transfer once, and equalled the
+store, the archive's export, and a restore into three times the shards. Each of the 27 objects of an archive was also deleted, emptied, halved and given a flipped bit: `export` and `feed` gave the same output or an error.
+Nothing reports a missing manifest whose restore points an earlier one covers, a missing oldest manifest, which looks like a prune, or a damaged `ARCHIVE`, which only writers read.
+
+## Finds
+
+| Find | Cause | Change |
+|---|---|---|
+| A cut of the feed had 5 of an erasure's 30 deletes | The steps of an erasure are separate entries, and only decisions marked a cut as partial | An erasure marks it too, and is held like a decision. Without that hold, a stream of erasures would leave no cut |
+| No restore point, backup or export while one node was cut off from its peers | That node published the cuts. Its heartbeats arrived, and its attempts failed | A reader leaves after three failures |
+| After a failover, the feed and the archive had different cuts for good, and the writes two holds a second | A reader never returned to an earlier publisher | It returns when that one takes a cut. Asking for its status instead would return to a node that is cut off |
+| A cursor expired after a power loss on all nodes | The nodes forgot the reader, and reused their segments before it had reconnected | The control file lists the readers' IDs |
+| `backup --identity` wrote a backup without encryption | The flag is for `--check` | It is refused |
+
+Keeping all entries after every restart had been tried, and grew the logs of clusters without a reader. Storing the positions would cost a sync per renewal. The IDs cost one per new reader,
+and a running reader replaces "all entries" by its positions within 2 s.
+
+## Cuts while leaders move
+
+A node yields its shards over 5 s, some at each tick, so a survey was out of date before the attempt used it. After three failures the attempts were a second apart.
+
+| Option | Result |
+|---|---|
+| Repeat faster | With a zone's nine nodes returning, nearly every attempt overlaps a transfer. Not built |
+| Let a cut outlast a transfer | The successor would have to inherit the hold. Not built |
+| Claim the leaders first, follow their hints, and defer further transfers | Chosen. One more round trip, in which no write is held |
+
+In the simulation, 100 of 100 attempts succeed while 40 leaders return. With 10 nodes, 1,000 shards and 15,000 writes/s, the restore point's age after the return of two nodes reached 1.2, 2.4 and 1.4 s before, and 1.1 s three times afterwards.
+
+## Catching up
+
+With 2.7 million changes of 1,500 shards on nine nodes, and `grep` behind the pipe, on a machine with other load:
+
+| Step | Seconds |
+|---|---|
+| Before. One goroutine of the command decoded, formatted and wrote | 3.0-3.2 |
+| Those three overlap, and plain text is copied without a test per character | 2.2-2.3 |
+| The node encodes a batch while it builds the next | 1.7-1.9 |
+| Instead of the last step, `GOGC=400` in the command | 2.5, not kept |
+
+A third of the nodes' CPU is then `ReadRanges`, which decodes a shard's whole table of locations in each call. That is spread over the source nodes, and was left.
+
+## A replay that grows with the fleet
+
+[The layout](archive-layout.md) had rejected a block per shard for its number of requests. But `init` and `restore` give a node consecutive shards, so blocks of consecutive shards need one request for the header and one for
+the node's range. Blocks end by size, so a quiet cluster still has one age header a second. A placement with `--random-placement` still reads nearly all blocks.
+
+## The second guard of a prune
+
+`checkNewestManifest` now has a test. It is a check before a write, so one schedule remains: the predecessor's delayed manifest and a prune of the one before it both fall between the two. `backup --check` would report that.
