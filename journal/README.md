@@ -15,6 +15,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | architecture | [The log holds effects, not commands](effects-not-commands.md) | current |
 | architecture | [Prior art: what OneLog takes and rejects](prior-art.md) | current |
 | backup | [A backup is snapshots plus log segments, which readers replay](archive-layout.md) | current |
+| backup | [An independent check of the feed and the archive, and what it changed](check-of-feed-and-archive.md) | current |
 | backup | [A cut is two collections from the leaders, and needs no cut number](cuts-by-two-collections.md) | current |
 | backup | [Import and export](import-export.md) | current |
 | backup | [Resuming a restore](restore.md) | current |
