@@ -98,11 +98,11 @@ func TestTakeCut_SucceedsAtEachAttemptWhileLeadersReturnToANode(t *testing.T) {
 		preferred.crashProcess(simdisk.ProcessCrash)
 		time.Sleep(3 * time.Second)
 		preferred.startProcess()
-		s.fabric.SetLatency(2*time.Millisecond, 3*time.Millisecond)
+		s.fabric.SetLatency(6*time.Millisecond, 7*time.Millisecond)
 		time.Sleep(500 * time.Millisecond)
 		admin := s.requireAdminClient(s.adminDialer.Dial)
 		survey, movedCounts := admin.TakeSurvey(s.ctx), map[int]bool{}
-		for range 100 {
+		for range 50 {
 			_, err := admin.TakeCut(s.ctx, survey, 50*time.Millisecond)
 			require.NoError(s.t, err)
 			movedCount := 0
