@@ -218,7 +218,7 @@ var storageMutations = []mutation{
 	},
 	{
 		name:         "tail_loss_ends_with_restart",
-		replacements: []replacement{{"internal/storage/logstore/control.go", "block[len(fields)] = byte(c.tailLoss)", "_ = fields"}},
+		replacements: []replacement{{"internal/storage/logstore/control.go", "byte(c.tailLoss)", "0"}},
 		tests:        []testName{nameSimulationTest("TestDamagedLastFrames_OfTwoHoldersLoseNoWrite")},
 	},
 	{
