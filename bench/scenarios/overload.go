@@ -2,9 +2,7 @@ package main
 
 import (
 	"cmp"
-	"context"
 	"fmt"
-	"math/rand/v2"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -14,7 +12,6 @@ import (
 
 	"github.com/dorellpay/onelog/internal/bench"
 	"github.com/dorellpay/onelog/internal/keyspace"
-	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 const (
@@ -30,8 +27,6 @@ const (
 	waitLimitMs, unknownShareLimit = 1000, 0.001
 	// recoveryTime follows an overload, and precedes the phase that must be normal.
 	recoveryTime = 5 * time.Second
-	// callerRetryDelay is the mean delay before a caller repeats a refused request.
-	callerRetryDelay = 50 * time.Millisecond
 	// isolationLimit is how much one shard's trouble may raise the others' p99.
 	isolationLimit = 1.5
 	// overloadGeneratorRate is the write rate of one generator, with slack.
@@ -65,47 +60,22 @@ func (r *run) pinNodes() {
 	}
 }
 
-// retryingDriver is an application that repeats refused requests, up to retryCount times.
-type retryingDriver struct {
-	bench.Driver
-	retryCount int
-}
-
-func (d retryingDriver) Submit(ctx context.Context, message *onelogv1.Request, done func(*onelogv1.Response)) {
-	d.submitAttempt(ctx, message.CloneVT(), d.retryCount, done)
-}
-
-func (d retryingDriver) submitAttempt(ctx context.Context, message *onelogv1.Request, remainingCount int, done func(*onelogv1.Response)) {
-	d.Driver.Submit(ctx, message, func(response *onelogv1.Response) {
-		if remainingCount == 0 || response.GetError().GetCode() != onelogv1.ErrorCode_ERROR_CODE_OVERLOADED || response.Outcome != onelogv1.Outcome_OUTCOME_NOT_APPLIED {
-			done(response)
-			return
-		}
-		time.AfterFunc(rand.N(2*d.getRetryDelay()), func() { d.submitAttempt(ctx, message, remainingCount-1, done) })
-	})
-}
-
-// getRetryDelay keeps the delays of all retries within callerRetryDelay, because they count as latency.
-func (d retryingDriver) getRetryDelay() time.Duration {
-	return callerRetryDelay / time.Duration(2*d.retryCount)
-}
-
-// runOverload gives each node one core. The capacity is the rate of the same callers in a closed loop.
+// runOverload gives each node one core. The capacity is the rate of the same callers in a closed loop, over as long a time.
 func runOverload(r *run) {
 	r.startCluster("--cpus", "1", "--workers", "1")
 	saturation := r.load
-	saturation.Rate, saturation.Duration, saturation.Timeout = 0, r.baseline, bench.DefaultTimeout
+	saturation.Rate, saturation.Duration, saturation.Timeout = 0, r.load.Duration, bench.DefaultTimeout
 	saturation.MaxInFlight = cmp.Or(min(r.overload.poolSize, capacityInFlight), capacityInFlight)
 	measured := requireValue(bench.Run(r.ctx, saturation, r.connection.Target))
 	requireSuccess(measured.CheckVerified())
 	capacity := measured.WritesPerSecond
 	r.load.Rate = min(r.load.Rate, capacity/4)
-	r.load.GeneratorCount = max(r.load.GeneratorCount, int(overloadFactor*capacity/overloadGeneratorRate)+1)
+	r.load.GeneratorCount = max(r.load.GeneratorCount, int(overloadFactor*capacity/overloadGeneratorRate)+1+r.overload.retryCount)
 	r.load.MaxInFlight = cmp.Or(r.load.MaxInFlight, overloadInFlight)
 	if r.overload.retryCount > 0 {
-		drivers := slices.Clone(r.connection.Drivers)
+		drivers, timers := slices.Clone(r.connection.Drivers), startRetryTimers()
 		for index, driver := range drivers {
-			drivers[index] = retryingDriver{driver, r.overload.retryCount}
+			drivers[index] = retryingDriver{driver, r.overload.retryCount, timers}
 		}
 		r.connection.Drivers = drivers
 	}

@@ -1,5 +1,5 @@
 // Package admission bounds the queueing delay of requests. A Controller does so for a node, with a Limiter.
-// See journal/node-admission.md and journal/overload-delay.md.
+// See journal/credits.md and journal/overload-delay.md.
 package admission
 
 import (

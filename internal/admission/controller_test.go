@@ -19,8 +19,9 @@ const (
 
 type modelClient struct {
 	Client
-	permille, shedCount uint32
-	renewedAt           time.Duration
+	credits                    Credits
+	unansweredCount, shedCount uint32
+	renewedAt                  time.Duration
 }
 
 type nodeRequest struct {
@@ -39,6 +40,8 @@ type nodeModel struct {
 	// commitDelay passes between an execution and its result.
 	commitDelay  time.Duration
 	speedPercent int
+	// utilization is a moving average over about 200 ms.
+	utilization float64
 	// No commit ends for stallMs after each runMs.
 	stallMs int
 	// The requests of the shards below stalledShardCount never finish.
@@ -53,30 +56,38 @@ type nodeResult struct {
 }
 
 func newNodeModel(clientCount int) *nodeModel {
-	return &nodeModel{
+	m := &nodeModel{
 		random: rand.New(rand.NewPCG(1, 2)), clients: make([]modelClient, clientCount), now: time.Hour,
 		timeout: time.Second, commitDelay: 20 * time.Millisecond, speedPercent: 100,
 	}
+	m.GetUtilization = func() float64 { return m.utilization }
+	return m
 }
 
 func (m *nodeModel) sendRequest() {
 	client := &m.clients[m.random.IntN(len(m.clients))]
-	if m.now-client.renewedAt < ShedLifetime && m.random.Uint32N(1000) < client.permille {
+	if client.unansweredCount > 0 && m.now-client.renewedAt >= 500*time.Millisecond && len(m.unread) == 0 {
+		// The node answers a ping.
+		client.credits, client.renewedAt = m.GetCredits(&client.Client, m.now), m.now
+	}
+	age := m.now - client.renewedAt
+	hasCredit := client.unansweredCount < client.credits.Count && age >= client.credits.Pause
+	if client.credits.Count != 0 && (age < CreditLifetime || client.unansweredCount > 0) && !hasCredit {
 		client.shedCount++
 		m.result.refusedCount++
 		return
 	}
 	m.unread = append(m.unread, nodeRequest{client: client, shard: m.random.Uint32N(modelShardCount), shedCount: client.shedCount, sentAt: m.now})
-	client.shedCount = 0
+	client.shedCount, client.unansweredCount = 0, client.unansweredCount+1
 }
 
 func (m *nodeModel) sendResponse(client *modelClient) {
-	client.permille, client.renewedAt = client.GetShedPermille(m.now), m.now
+	client.credits, client.renewedAt, client.unansweredCount = m.GetCredits(&client.Client, m.now), m.now, client.unansweredCount-1
 }
 
 // readRequest returns its cost.
 func (m *nodeModel) readRequest(read nodeRequest) (units int) {
-	m.RecordShed(&read.client.Client, read.shedCount, m.now-read.sentAt, m.now)
+	m.RecordShed(0, read.shedCount, m.now)
 	request := Request{Client: &read.client.Client, Shard: read.shard, TransitDelay: m.now - read.sentAt, Timeout: m.timeout}
 	switch {
 	case request.TransitDelay > m.timeout:
@@ -101,13 +112,16 @@ func (m *nodeModel) runFor(durationMs, loadPercent int) nodeResult {
 		for range nodeCapacityPerMs * loadPercent / 100 {
 			m.sendRequest()
 		}
-		for units := nodeUnitsPerMs * m.speedPercent / 100; units > 0 && len(m.unread) > 0; m.unread = m.unread[1:] {
+		units := nodeUnitsPerMs * m.speedPercent / 100
+		for ; units > 0 && len(m.unread) > 0; m.unread = m.unread[1:] {
 			units -= m.readRequest(m.unread[0])
 		}
+		m.utilization += (1 - float64(max(units, 0))/nodeUnitsPerMs - m.utilization) / 200
 		isStalled := m.stallMs > 0 && int(m.now.Milliseconds())%(m.stallMs+runMs) < m.stallMs
 		for ; m.speedPercent > 0 && !isStalled && len(m.committing) > 0 && m.now-m.committing[0].admittedAt >= m.commitDelay; m.committing = m.committing[1:] {
 			finished := m.committing[0]
-			m.FinishRequest(finished.shard, ResultServed, finished.admittedAt, m.now)
+			request := Request{Client: &finished.client.Client, Shard: finished.shard, TransitDelay: finished.admittedAt - finished.sentAt}
+			m.FinishRequest(request, ResultServed, finished.admittedAt, m.now)
 			m.sendResponse(finished.client)
 			m.result.latencies = append(m.result.latencies, m.now-finished.sentAt)
 		}
@@ -164,6 +178,38 @@ func TestController_KeepsGoodputWhileTheDiskOftenStalls(t *testing.T) {
 		m.runFor(3000, 300)
 		m.stallMs = 150
 		m.runFor(2000, 300)
+		during := m.runFor(4000, 300)
+		t.Logf("%d clients: goodput %d%%", clientCount, len(during.latencies)*100/(4000*nodeCapacityPerMs))
+		require.Greater(t, len(during.latencies), 4000*nodeCapacityPerMs*8/10, "%d clients", clientCount)
+	}
+}
+
+// Fewer requests would not shorten such a commit.
+func TestController_KeepsGoodputAfterCommitsHaveBecomeSlow(t *testing.T) {
+	for _, clientCount := range []int{1, 60, 2000} {
+		m := newNodeModel(clientCount)
+		m.commitDelay = 2 * time.Millisecond
+		m.runFor(3000, 50)
+		m.runFor(3000, 300)
+		m.commitDelay = 150 * time.Millisecond
+		m.runFor(4000, 300)
+		during := m.runFor(10_000, 300)
+		t.Logf("%d clients: goodput %d%%", clientCount, len(during.latencies)*100/(10_000*nodeCapacityPerMs))
+		require.Greater(t, len(during.latencies), 10_000*nodeCapacityPerMs*8/10, "%d clients", clientCount)
+
+		m.commitDelay = 2 * time.Millisecond
+		m.runFor(10_000, 300)
+		after := m.runFor(2000, 300)
+		require.Less(t, after.latencies[len(after.latencies)*99/100], 100*time.Millisecond, "%d clients", clientCount)
+	}
+}
+
+func TestController_KeepsGoodputOfAnOverloadBesideStalledShards(t *testing.T) {
+	for _, clientCount := range []int{1, 60, 2000} {
+		m := newNodeModel(clientCount)
+		m.stalledShardCount = modelShardCount / 10
+		m.runFor(3000, 50)
+		m.runFor(3000, 300)
 		during := m.runFor(4000, 300)
 		t.Logf("%d clients: goodput %d%%", clientCount, len(during.latencies)*100/(4000*nodeCapacityPerMs))
 		require.Greater(t, len(during.latencies), 4000*nodeCapacityPerMs*8/10, "%d clients", clientCount)

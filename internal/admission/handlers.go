@@ -35,6 +35,8 @@ type HandlerQueue struct {
 	startedCount atomic.Int64
 	// excessCount is the number of the next requests to refuse.
 	excessCount atomic.Int64
+	// busyUntil is maxHoldTime after the latest probe that has found a queue. It is an offset from startTime.
+	busyUntil atomic.Int64
 	// nextProbeAt is an offset from startTime, or isProbing.
 	nextProbeAt atomic.Int64
 	// probeSentAt and probeStartedCount describe the probe in the pipe.
@@ -79,6 +81,18 @@ func (q *HandlerQueue) AdmitRequest() (holdTime time.Duration) {
 	if q.excessCount.Load() <= 0 || q.excessCount.Add(-1) < 0 {
 		return 0
 	}
+	return drawHoldTime()
+}
+
+// GetHoldTime returns the time for which any other refusal for overload must be held. It is 0 for a nil queue.
+func (q *HandlerQueue) GetHoldTime() time.Duration {
+	if q == nil || time.Since(q.startTime) >= time.Duration(q.busyUntil.Load()) {
+		return 0
+	}
+	return drawHoldTime()
+}
+
+func drawHoldTime() time.Duration {
 	// The jitter keeps the callers from returning together.
 	return maxHoldTime - rand.N(maxHoldTime/3)
 }
@@ -96,6 +110,9 @@ func (q *HandlerQueue) readProbes() {
 
 // recordProbe refuses half of the requests by which the queue is too long. The next probe finds the rest.
 func (q *HandlerQueue) recordProbe(delay time.Duration, queueLength int64, now time.Duration) {
+	if queueLength >= minHandlerQueueLength {
+		q.busyUntil.Store(int64(now + maxHoldTime))
+	}
 	if delay <= handlerQueueDelay || queueLength < minHandlerQueueLength {
 		q.lateProbeCount = 0
 		q.excessCount.Store(0)

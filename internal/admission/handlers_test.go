@@ -38,6 +38,16 @@ func TestHandlerQueue_RefusesOnlyTheExcessOfALastingQueue(t *testing.T) {
 	}
 }
 
+func TestHandlerQueue_HoldsOtherRefusalsOnlyBesideAQueue(t *testing.T) {
+	q := &HandlerQueue{startTime: time.Now()}
+	q.recordProbe(time.Millisecond, minHandlerQueueLength-1, time.Hour)
+	require.Zero(t, q.GetHoldTime())
+	q.recordProbe(time.Millisecond, minHandlerQueueLength, time.Hour)
+	require.Positive(t, q.GetHoldTime())
+	q.startTime = q.startTime.Add(-2 * time.Hour)
+	require.Zero(t, q.GetHoldTime())
+}
+
 func TestHandlerQueue_GetsItsProbesBack(t *testing.T) {
 	q, err := NewHandlerQueue()
 	require.NoError(t, err)

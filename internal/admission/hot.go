@@ -52,7 +52,7 @@ func (h *HotSlot) addSample(slot uint16, others *Controller) {
 			// The first results of a flood already include its queue.
 			h.Controller.adoptBaseLatency(others)
 		}
-	case isHot && countEqual(h.samples, current) < minHotSampleCount && !h.Controller.IsShedding():
+	case isHot && countEqual(h.samples, current) < minHotSampleCount && !h.Controller.IsLimiting():
 		// While clients shed a slot, its samples do not show its demand.
 		h.slot.Store(0)
 	}

@@ -5,8 +5,6 @@ import "time"
 const (
 	// socketSampleCount intervals smooth the estimates, because a loop alternates between reading and writing.
 	socketSampleCount = 4
-	// maxReadImbalance bounds the effect of one uneven interval on readShare.
-	maxReadImbalance = 5
 	// A queue that has grown for minGrowthTime is more than one burst or one short stall.
 	minGrowthTime = minGrowthWindowCount * windowMs * time.Millisecond
 	// overloadTime is the backlog from which a Limiter detects overload.
@@ -22,8 +20,6 @@ type socketQueue struct {
 	recent [socketSampleCount]interval
 	// unreadCount is the rate of reading times the delay, by Little's law.
 	unreadCount int
-	// readShare is the rate of reading over that of sending. It is below 1 while the delay grows, and above while it shrinks.
-	readShare float64
 	// age is the time for which the delay has exceeded QueueDelay, and startDelay its first value above that.
 	age, startDelay time.Duration
 	// isOverloaded is set while the queue has grown, and makes most requests late.
@@ -39,11 +35,6 @@ func (q *socketQueue) addInterval(ended interval) {
 		sum.readCount, sum.lateCount = sum.readCount+past.readCount, sum.lateCount+past.lateCount
 	}
 	q.unreadCount = int(sum.transitDelay / sum.duration)
-	oldest := q.recent[socketSampleCount-1]
-	if q.readShare = 1; oldest.readCount > 0 && ended.readCount > 0 && sum.getMeanTransitDelay() > 2*QueueDelay {
-		growth := float64(ended.getMeanTransitDelay()-oldest.getMeanTransitDelay()) / float64(sum.duration-oldest.duration)
-		q.readShare = min(max(1-growth, 1.0/maxReadImbalance), maxReadImbalance)
-	}
 	delay := sum.getMeanTransitDelay()
 	switch {
 	case delay <= QueueDelay, ended.duration > overloadTime:
@@ -59,14 +50,4 @@ func (q *socketQueue) addInterval(ended interval) {
 
 func (i interval) getMeanTransitDelay() time.Duration {
 	return i.transitDelay / time.Duration(max(i.readCount, 1))
-}
-
-// getMinLatency covers the recent intervals.
-func (q *socketQueue) getMinLatency() (minLatency time.Duration, hasResults bool) {
-	for _, past := range q.recent {
-		if past.servedCount > 0 && (!hasResults || past.minLatency < minLatency) {
-			minLatency, hasResults = past.minLatency, true
-		}
-	}
-	return minLatency, hasResults
 }

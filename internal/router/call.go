@@ -53,6 +53,8 @@ type call struct {
 	ctx   context.Context
 	done  func(*onelogv1.Response)
 	shard *shard
+	// credits is nil, or counts the call until it finishes.
+	credits *credits
 	// callerID is the request's own ID. Each attempt overrides it.
 	callerID uint64
 	// encoded is the request with its identity. Its bytes are constant while a sent attempt has no response.

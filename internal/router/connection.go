@@ -41,10 +41,8 @@ type connection struct {
 	// taken has left the link's queue, and unsent is the part of it that waits for the socket.
 	taken, unsent []attempt
 	// withdrawnSize is the part of the link's window that taken holds, less that of the attempts that were sent.
-	withdrawnSize int
-	frame         []byte
-	// pausedUntil is 0, or the time before which no further attempts are taken.
-	pausedUntil    time.Duration
+	withdrawnSize  int
+	frame          []byte
 	hasEndedOutput bool
 }
 
@@ -143,7 +141,7 @@ func (c *connection) handleBatch(batch *onelogv1.ResponseBatch) error {
 	if batch.NodeId != 0 && batch.NodeId != l.nodeID {
 		return fmt.Errorf("the address leads to node %d", batch.NodeId)
 	}
-	l.adoptShedding(batch)
+	l.adoptCredits(batch)
 	c.answered = l.receiveBatch(batch, c.answered[:0])
 	l.adoptPushedLeaders(batch.Leaders)
 	c.isDraining = c.isDraining || batch.Draining
@@ -165,7 +163,7 @@ func (c *connection) HandleNotification() {
 		switch {
 		case len(c.unsent) > 0:
 			c.sendBatch()
-		case hasTaken || !c.link.isDue.Load() || c.hasEndedOutput || c.pausedUntil != 0 && c.link.router.getNow() < c.pausedUntil:
+		case hasTaken || !c.link.isDue.Load() || c.hasEndedOutput:
 			return
 		default:
 			hasTaken = true
@@ -194,7 +192,7 @@ func (c *connection) takeQueue() {
 		c.socket.Write(rpc.SealFrame(l.router.encodePing(needsRouting), 0))
 	}
 	bindSessions(c.taken, c.certificateName)
-	c.unsent, c.withdrawnSize, c.pausedUntil = c.taken, sumLargeSizes(c.taken), 0
+	c.unsent, c.withdrawnSize = c.taken, sumLargeSizes(c.taken)
 }
 
 func (c *connection) sendBatch() {
@@ -220,10 +218,6 @@ func (c *connection) sendBatch() {
 	clear(c.taken)
 	if cap(c.frame) > maxRetainedFrameSize {
 		c.frame = nil
-	}
-	if l.isShedding() {
-		c.pausedUntil = l.router.getNow() + shedBatchInterval
-		time.AfterFunc(shedBatchInterval, c.socket.Notify)
 	}
 }
 

@@ -85,10 +85,7 @@ type link struct {
 
 	inFlight flightTable
 
-	// hotShedder replaces writeShedder for hotSlot.
-	readShedder, writeShedder, hotShedder shedder
-	hotSlot                               atomic.Uint32
-	shedExpiresAt                         atomic.Int64
+	shedder shedder
 }
 
 func newLink(router *Router, nodeID uint32, address string) *link {

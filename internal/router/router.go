@@ -4,7 +4,7 @@
 //
 // It implements docs/reference/framed-protocol.md. A request has at most one current attempt. A slow or silent node does
 // not by itself cause another one, because under saturation that would multiply the load. Nodes push their leaders
-// (see route), and tell the router which share of its requests to shed (see shedder).
+// (see route), and tell the router how many requests it may send (see shedder).
 //
 // Lock order: shard.mutex, then link.mutex or Router.mutex. No callback runs
 // and no I/O happens under a lock.
@@ -189,10 +189,11 @@ func (r *Router) startCall(ctx context.Context, message *onelogv1.Request, done 
 	slot, failure := request.ValidateContent(message)
 	if failure == nil {
 		s := r.getShard(keyspace.GetShard(slot, uint32(len(r.shards))))
-		if failure = s.admitCall(ctx, request.IsRead(message), slot); failure == nil {
+		var selected *credits
+		if selected, failure = s.admitCall(ctx, request.IsRead(message), slot); failure == nil {
 			now := r.getNow()
 			c := r.newCall(ctx, message, done, now)
-			c.slot = slot
+			c.slot, c.credits = slot, selected
 			if failure = s.addCall(c, now); failure == nil {
 				return c
 			}

@@ -24,7 +24,7 @@ type shard struct {
 	router           *Router
 	id               uint32
 	outstandingBytes atomic.Int64
-	// These are nil, or have the latest attempt. New calls are shed at the ratio of its node.
+	// These are nil, or have the latest attempt. New calls are shed by the credits of its node.
 	lastReadLink, lastWriteLink atomic.Pointer[link]
 
 	mutex sync.Mutex
@@ -63,6 +63,7 @@ func (s *shard) addCall(c *call, now time.Duration) *onelogv1.Error {
 		return request.NewRefusalError(request.ReasonClientClosed, errClosed.Error())
 	}
 	s.addOutstandingBytes(c.getCost())
+	c.credits.addCalls(1)
 	c.shard, c.previous, c.sequence = s, s.tail, s.nextSequence
 	if s.tail == nil {
 		s.head = c
@@ -276,7 +277,8 @@ func (s *shard) retryCall(a attempt, source *link, response *onelogv1.Response, 
 	case response.Error.Code == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED:
 		r.overloadCount.Add(1)
 		// A write whose outcome is unknown still needs its result.
-		isLasting := source.getShedder(c.isRead, c.slot).permille.Load() != 0
+		selected, _ := source.shedder.selectCredits(c.isRead, c.slot)
+		isLasting := selected.count.Load() != 0
 		if !c.isUnknown && (c.overloadCount >= maxOverloadRetryCount || isLasting || !r.retryBudget.takeRetry()) {
 			return false
 		}
@@ -330,6 +332,7 @@ func (s *shard) finishCall(c *call, response *onelogv1.Response) {
 	s.advanceWindow(c)
 	c.previous, c.next, c.isFinished, c.response = nil, nil, true, response
 	s.addOutstandingBytes(-c.getCost())
+	c.credits.addCalls(-1)
 
 	response.Id = c.callerID
 	if c.isUnknown {

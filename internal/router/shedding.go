@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -14,78 +13,90 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// shedBatchInterval separates the batches for a node that asks for shedding. Small batches would spend its CPU on system calls.
-const shedBatchInterval = 10 * time.Millisecond
+// credits bound the unfinished calls that were started for a link's node. They take no lock.
+type credits struct {
+	// count is 0 without a bound. It holds until shedder.expiresAt, and then for as long as the link has unanswered attempts.
+	count atomic.Uint32
+	// resumeAt is the end of the node's pause.
+	resumeAt  atomic.Int64
+	callCount atomic.Int64
+}
 
-// shedder refuses the share of a link's new reads, or writes, that its node has asked for. It takes no lock.
+// shedder refuses the new calls of a link for which its node has given no credit.
 type shedder struct {
-	// permille holds until link.shedExpiresAt, and then for as long as the link has unanswered attempts.
-	permille atomic.Uint32
-	// unreportedCount counts the calls that were shed since the last batch.
-	unreportedCount atomic.Uint32
+	// hot replaces shared for the writes of hotSlot, while it has a count.
+	shared, hot credits
+	hotSlot     atomic.Uint32
+	expiresAt   atomic.Int64
+	// These count the calls that were shed since the last batch.
+	shedReadCount, shedWriteCount, shedHotCount atomic.Uint32
 }
 
 func newShedError() *onelogv1.Error {
 	return request.NewRefusalError(request.ReasonClientBacklog, "requests arrive faster than the node finishes them, so it has asked this client to send fewer")
 }
 
-func (l *link) getShedder(isRead bool, slot uint16) *shedder {
-	if isRead {
-		return &l.readShedder
+// selectCredits also returns the counter of shed calls.
+func (s *shedder) selectCredits(isRead bool, slot uint16) (*credits, *atomic.Uint32) {
+	switch {
+	case isRead:
+		return &s.shared, &s.shedReadCount
+	case s.hot.count.Load() != 0 && s.hotSlot.Load() == uint32(slot):
+		return &s.hot, &s.shedHotCount
 	}
-	if l.hotShedder.permille.Load() != 0 && l.hotSlot.Load() == uint32(slot) {
-		return &l.hotShedder
-	}
-	return &l.writeShedder
+	return &s.shared, &s.shedWriteCount
 }
 
-func (l *link) adoptShedding(batch *onelogv1.ResponseBatch) {
-	if batch.ShedReadPermille|batch.ShedWritePermille|batch.ShedHotPermille == 0 && !l.isShedding() && l.hotShedder.permille.Load() == 0 {
+func (l *link) adoptCredits(batch *onelogv1.ResponseBatch) {
+	s := &l.shedder
+	if batch.CreditCount|batch.HotCreditCount|s.shared.count.Load()|s.hot.count.Load() == 0 {
 		return
 	}
-	l.shedExpiresAt.Store(int64(l.router.getNow() + admission.ShedLifetime))
-	l.hotSlot.Store(batch.HotSlot)
-	l.hotShedder.permille.Store(min(batch.ShedHotPermille, admission.MaxShedPermille))
-	l.readShedder.permille.Store(min(batch.ShedReadPermille, admission.MaxShedPermille))
-	l.writeShedder.permille.Store(min(batch.ShedWritePermille, admission.MaxShedPermille))
+	now := l.router.getNow()
+	s.expiresAt.Store(int64(now + admission.CreditLifetime))
+	s.hotSlot.Store(batch.HotSlot)
+	s.shared.setCredits(batch.CreditCount, batch.PauseMs, now)
+	s.hot.setCredits(batch.HotCreditCount, batch.HotPauseMs, now)
 }
 
-// shedCall reports whether a new call must be refused, and counts it. It is false for a nil link.
-func (l *link) shedCall(ctx context.Context, isRead bool, slot uint16) (isShed bool) {
-	if l == nil {
-		return false
-	}
-	s := l.getShedder(isRead, slot)
-	permille := s.permille.Load()
-	if permille == 0 {
-		return false
-	}
-	// A node that owes responses will renew the ratio, and needs it most when they are late.
-	if l.inFlight.count.Load() == 0 && l.router.getNow() >= time.Duration(l.shedExpiresAt.Load()) {
-		s.permille.CompareAndSwap(permille, 0)
-		return false
-	}
-	if rand.Uint32N(1000) >= permille || l.router.config.IsForwarder && ctx.Value(lightKey{}) != nil {
-		return false
-	}
-	s.unreportedCount.Add(1)
-	return true
+func (c *credits) setCredits(count, pauseMs uint32, now time.Duration) {
+	c.resumeAt.Store(int64(now + time.Duration(pauseMs)*time.Millisecond))
+	c.count.Store(count)
 }
 
-// isShedding omits a hot slot, because a pause between batches would delay the other keys.
-func (l *link) isShedding() bool {
-	return l.writeShedder.permille.Load() != 0 || l.readShedder.permille.Load() != 0
+// admitCall returns the credits that a new call counts for, or nil if it must be shed.
+func (l *link) admitCall(ctx context.Context, isRead bool, slot uint16) *credits {
+	selected, shedCount := l.shedder.selectCredits(isRead, slot)
+	count := selected.count.Load()
+	if count == 0 {
+		return selected
+	}
+	now := l.router.getNow()
+	switch {
+	case l.inFlight.count.Load() == 0 && now >= time.Duration(l.shedder.expiresAt.Load()):
+		// A node that owes responses will renew the credits, and needs them most when those are late.
+		selected.count.CompareAndSwap(count, 0)
+	case selected.callCount.Load() < int64(count) && now >= time.Duration(selected.resumeAt.Load()):
+	case l.router.config.IsForwarder && ctx.Value(lightKey{}) != nil:
+	default:
+		shedCount.Add(1)
+		return nil
+	}
+	return selected
 }
 
-func (l *link) appendShedCounts(buffer []byte) []byte {
-	buffer = l.writeShedder.appendCount(buffer, rpc.BatchShedWriteCountField)
-	buffer = l.readShedder.appendCount(buffer, rpc.BatchShedReadCountField)
-	return l.hotShedder.appendCount(buffer, rpc.BatchShedHotCountField)
+// isShedding omits a hot slot.
+func (l *link) isShedding() bool { return l.shedder.shared.count.Load() != 0 }
+
+func (s *shedder) appendShedCounts(buffer []byte) []byte {
+	buffer = appendCount(buffer, rpc.BatchShedWriteCountField, &s.shedWriteCount)
+	buffer = appendCount(buffer, rpc.BatchShedReadCountField, &s.shedReadCount)
+	return appendCount(buffer, rpc.BatchShedHotCountField, &s.shedHotCount)
 }
 
-func (s *shedder) appendCount(buffer []byte, field protowire.Number) []byte {
-	if s.unreportedCount.Load() != 0 {
-		buffer = appendVarintField(buffer, field, uint64(s.unreportedCount.Swap(0)))
+func appendCount(buffer []byte, field protowire.Number, count *atomic.Uint32) []byte {
+	if count.Load() != 0 {
+		buffer = appendVarintField(buffer, field, uint64(count.Swap(0)))
 	}
 	return buffer
 }
@@ -97,16 +108,26 @@ func (s *shard) getLastLink(isRead bool) *atomic.Pointer[link] {
 	return &s.lastWriteLink
 }
 
-// admitCall returns the refusal of a new call, or nil. It takes no lock: a flood of refusals would keep responses from it.
-func (s *shard) admitCall(ctx context.Context, isRead bool, slot uint16) (failure *onelogv1.Error) {
-	switch {
+// admitCall returns the refusal of a new call, or else its credits, which are nil if the shard has no link.
+// It takes no lock: a flood of refusals would keep responses from it.
+func (s *shard) admitCall(ctx context.Context, isRead bool, slot uint16) (selected *credits, failure *onelogv1.Error) {
+	switch target := s.getLastLink(isRead).Load(); {
 	case s.isFull():
 		failure = request.NewRefusalError(request.ReasonClientMemory, s.router.fullMessage)
-	case s.getLastLink(isRead).Load().shedCall(ctx, isRead, slot):
-		failure = newShedError()
-	default:
-		return nil
+	case target != nil:
+		if selected = target.admitCall(ctx, isRead, slot); selected == nil {
+			failure = newShedError()
+		}
 	}
-	s.router.overloadCount.Add(1)
-	return failure
+	if failure != nil {
+		s.router.overloadCount.Add(1)
+	}
+	return selected, failure
+}
+
+// addCalls does nothing for nil credits.
+func (c *credits) addCalls(count int64) {
+	if c != nil {
+		c.callCount.Add(count)
+	}
 }

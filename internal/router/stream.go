@@ -101,7 +101,7 @@ func (l *link) encodeBatch(buffer []byte, attempts []attempt, size int) []byte {
 	now, wallMs := l.router.getNow(), time.Now().UnixMilli()
 	buffer = slices.Grow(buffer[:0], rpc.FrameHeaderSize+maxFramingSize+size)[:rpc.FrameHeaderSize]
 	buffer = appendVarintField(buffer, rpc.BatchDisableForwardingField, protowire.EncodeBool(!attempts[0].allowsForwarding))
-	buffer = l.appendShedCounts(l.appendSentAt(buffer, now))
+	buffer = l.shedder.appendShedCounts(l.appendSentAt(buffer, now))
 	for _, a := range attempts {
 		var storage [maxFramingSize]byte
 		suffix := appendVarintField(storage[:0], rpc.RequestIDField, a.id)

@@ -39,6 +39,7 @@ func (echoNode) GetClusterTime() uint64                     { return uint64(time
 func (n echoNode) SelectLoop(request.Class) *eventloop.Loop { return n.loop }
 func (echoNode) IsReady() bool                              { return true }
 func (echoNode) IsLagging() bool                            { return false }
+func (echoNode) GetUtilization() float64                    { return 1 }
 func (echoNode) CountRefusal(onelogv1.RefusalReason)        {}
 
 // BenchmarkSubmit sends increments over TCP. With -cpu 1, ns/op is the CPU time

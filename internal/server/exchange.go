@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/admission"
 	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/router"
@@ -50,9 +49,9 @@ type exchange struct {
 	// isHot marks a write of the node's hot slot. bulkSize is 0 unless the bulkGate counts the local attempt.
 	isHot    bool
 	bulkSize int32
-	// controller is nil unless it counts the local attempt, for countedShard.
-	countedShard uint32
-	controller   *admission.Controller
+	// isCounted is set while a controller counts the local attempt, for countedShard and as isRead says.
+	isCounted, isRead bool
+	countedShard      uint32
 	retryDeadline
 }
 

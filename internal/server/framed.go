@@ -272,7 +272,7 @@ func (f *framedConnection) setOutputBlocked(isBlocked bool) {
 func (f *framedConnection) encodeMessage() {
 	batch := onelogv1.ResponseBatch{Draining: f.queue.isDraining.Load(), NodeId: f.unsentNodeID}
 	f.unsentNodeID = 0
-	f.server.advertiseShedding(&batch, &f.queue.flows)
+	f.server.addCredits(&batch, &f.queue.flows)
 	batch.Responses, f.requestBytes, f.resultBytes = f.taken.takeMessage()
 	f.resultBytes += f.server.addRouting(&batch, f.queue)
 	size := rpc.FrameHeaderSize + batch.SizeVT()

@@ -14,12 +14,11 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// controllers decide which requests of clients start on this node. Reads and writes have one each,
-// because a node that takes no writes still serves reads.
+// controllers decide which requests of clients start on this node.
 type controllers struct {
-	reads, writes admission.Controller
-	hot           admission.HotSlot
-	bulk          bulkGate
+	shared admission.Controller
+	hot    admission.HotSlot
+	bulk   bulkGate
 	// Unary and HTTP callers can open any number of connections, so all of one host and certificate name are one client.
 	unaryClients [unaryClientCount]unaryClient
 	// meanForwardedLoad is a moving average over forwarded requests, times loadSampleCount. Concurrent samples may be lost.
@@ -57,7 +56,7 @@ func (c *controllers) recordForwarding(clientLoad uint32) (isLight bool) {
 }
 
 // clientFlows has one client's state in each of the controllers.
-type clientFlows struct{ reads, writes, hot admission.Client }
+type clientFlows struct{ shared, hot admission.Client }
 
 func newBacklogError() *onelogv1.Error {
 	return request.NewRefusalError(request.ReasonNodeBacklog, "requests arrive faster than the node finishes them")
@@ -82,19 +81,15 @@ func (e *exchange) selectController() (*admission.Controller, admission.Request)
 	if b.connection.class != request.ClassClient || e.isProbe || e.message.Scan != nil {
 		return nil, admission.Request{}
 	}
-	arrived := admission.Request{Client: &b.flows.writes, Shard: e.countedShard, TransitDelay: b.socketDelay}
+	arrived := admission.Request{Client: &b.flows.shared, Shard: e.countedShard, IsRead: e.isRead, TransitDelay: b.socketDelay}
 	if deadline := e.getDeadline(); deadline != 0 {
 		arrived.Timeout = deadline - b.readAt + b.socketDelay
-	}
-	if request.IsRead(e.message) {
-		arrived.Client = &b.flows.reads
-		return &b.server.controllers.reads, arrived
 	}
 	if e.isHot {
 		arrived.Client = &b.flows.hot
 		return &b.server.controllers.hot.Controller, arrived
 	}
-	return &b.server.controllers.writes, arrived
+	return &b.server.controllers.shared, arrived
 }
 
 // enterController reports whether the first local attempt may start now. Otherwise it has refused the request, or the bulkGate has it.
@@ -111,10 +106,11 @@ func (e *exchange) enterController() (mayStart bool) {
 	if e.countedShard = e.shard; len(e.message.Operations) > 1 {
 		e.countedShard = keyspace.GetShard(keyspace.GetSlot(e.message.Operations[len(e.message.Operations)-1].Key), e.batch.view.getShardCount())
 	}
-	e.isHot = !request.IsRead(e.message) && s.controllers.hot.RecordWrite(e.slot, &s.controllers.writes)
+	e.isRead = request.IsRead(e.message)
+	e.isHot = !e.isRead && s.controllers.hot.RecordWrite(e.slot, &s.controllers.shared)
 	controller, arrived := e.selectController()
 	if controller == nil || controller.AdmitRequest(arrived, now) {
-		e.controller = controller
+		e.isCounted = controller != nil
 		return true
 	}
 	failure := newBacklogError()
@@ -128,6 +124,7 @@ func (e *exchange) enterController() (mayStart bool) {
 
 // recordOverdue counts a request whose timeout has passed before it was read.
 func (e *exchange) recordOverdue() {
+	e.isRead = request.IsRead(e.message)
 	if controller, arrived := e.selectController(); controller != nil {
 		controller.RecordOverdue(arrived, e.batch.readAt)
 	}
@@ -138,7 +135,7 @@ func (e *exchange) leaveController(response *onelogv1.Response) {
 	if e.bulkSize != 0 {
 		e.batch.server.controllers.bulk.endRequest(e)
 	}
-	if e.controller == nil {
+	if !e.isCounted {
 		return
 	}
 	result := admission.ResultServed
@@ -154,29 +151,27 @@ func (e *exchange) leaveController(response *onelogv1.Response) {
 func (e *exchange) ObserveLongWait() { e.finishCount(admission.ResultRedirected) }
 
 func (e *exchange) finishCount(result admission.Result) {
-	if e.controller != nil {
-		e.controller.FinishRequest(e.countedShard, result, e.batch.readAt, e.batch.server.getUptime())
-		e.controller = nil
+	if e.isCounted {
+		controller, arrived := e.selectController()
+		controller.FinishRequest(arrived, result, e.batch.readAt, e.batch.server.getUptime())
+		e.isCounted = false
 	}
 }
 
-func (c *caller) recordShed(batch *onelogv1.RequestBatch, sentAt, now time.Duration) {
-	if batch.ShedReadCount|batch.ShedWriteCount|batch.ShedHotCount == 0 {
-		return
-	}
-	delay := c.getSocketDelay(now - sentAt)
-	c.server.controllers.reads.RecordShed(&c.flows.reads, batch.ShedReadCount, delay, now)
-	c.server.controllers.hot.Controller.RecordShed(&c.flows.hot, batch.ShedHotCount, delay, now)
-	c.server.controllers.writes.RecordShed(&c.flows.writes, batch.ShedWriteCount, delay, now)
+func (c *controllers) recordShed(batch *onelogv1.RequestBatch, now time.Duration) {
+	c.shared.RecordShed(batch.ShedReadCount, batch.ShedWriteCount, now)
+	c.hot.Controller.RecordShed(0, batch.ShedHotCount, now)
 }
 
-func (s *Server) advertiseShedding(batch *onelogv1.ResponseBatch, flows *clientFlows) {
+func (s *Server) addCredits(batch *onelogv1.ResponseBatch, flows *clientFlows) {
 	now := s.getUptime()
-	batch.ShedReadPermille, batch.ShedWritePermille = flows.reads.GetShedPermille(now), flows.writes.GetShedPermille(now)
-	batch.HotSlot, batch.ShedHotPermille = 0, 0
+	shared, hot := s.controllers.shared.GetCredits(&flows.shared, now), admission.Credits{}
+	batch.HotSlot = 0
 	if slot, isHot := s.controllers.hot.GetSlot(); isHot {
-		if batch.ShedHotPermille = flows.hot.GetShedPermille(now); batch.ShedHotPermille != 0 {
+		if hot = s.controllers.hot.Controller.GetCredits(&flows.hot, now); hot.Count != 0 {
 			batch.HotSlot = uint32(slot)
 		}
 	}
+	batch.CreditCount, batch.PauseMs = shared.Count, uint32(shared.Pause.Milliseconds())
+	batch.HotCreditCount, batch.HotPauseMs = hot.Count, uint32(hot.Pause.Milliseconds())
 }

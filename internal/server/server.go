@@ -43,6 +43,7 @@ type Node interface {
 	IsLagging() bool
 	SelectLoop(class request.Class) *eventloop.Loop
 	CountRefusal(reason onelogv1.RefusalReason)
+	GetUtilization() float64
 }
 
 // Config configures a Server.
@@ -135,6 +136,7 @@ func New(config Config) *Server {
 		connections:      map[*clientSocket]*connection{},
 		connectionClosed: make(chan struct{}, 1),
 	}
+	s.controllers.shared.GetUtilization, s.controllers.hot.Controller.GetUtilization = config.Node.GetUtilization, config.Node.GetUtilization
 	s.group.Go(s.samplePauses)
 	if config.Leaders != nil {
 		s.group.Go(func() { s.publisher.publishLeaders(config.Leaders, s.closed) })

@@ -77,7 +77,7 @@ func (s *Server) sendBatches(sender *messageSender, queue *responseQueue, ready 
 				var requestBytes, resultBytes int64
 				batch.Responses, requestBytes, resultBytes = taken.takeMessage()
 				resultBytes += s.addRouting(batch, queue)
-				s.advertiseShedding(batch, &queue.flows)
+				s.addCredits(batch, &queue.flows)
 				err = sender.sendMessage(batch, requestBytes, resultBytes)
 				clear(batch.Responses)
 				batch.NodeId = 0
@@ -158,7 +158,7 @@ func (r *streamReceiver) submitBatch(batch *onelogv1.RequestBatch, messageBytes 
 		caller: r.caller, view: r.server.loadView(), allowsForwarding: !batch.DisableForwarding, messageBytes: messageBytes, pendingCount: count,
 		sentAt: now - r.transit.measureDelay(batch.SentAtMs, now), clientLoad: uint32(r.queue.addPending(count)),
 	}
-	r.caller.recordShed(batch, shared.sentAt, now)
+	r.server.controllers.recordShed(batch, now)
 	r.server.metrics.batchSize.Observe(float64(count))
 	exchanges := make([]exchange, count)
 	for index, message := range batch.Requests {

@@ -69,6 +69,9 @@ func (u *unaryCall) executeRequest(ctx context.Context, message *onelogv1.Reques
 			e.handleReply(reply)
 		}
 	}
+	if u.response.Error.GetCode() == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED {
+		_ = clock.Sleep(ctx, min(u.connection.listener.handlers.GetHoldTime(), timeout/2)-(s.getUptime()-now))
+	}
 	return u.response
 }
 

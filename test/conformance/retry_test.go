@@ -196,14 +196,23 @@ func TestConcurrentCalls_AreBatchedAndShedOnRequest(t *testing.T) {
 		// The first burst accumulates while the proxy delays the answer to the first ping.
 		to.proxies.setBatchEditor(func(*onelogv1.ResponseBatch) { time.Sleep(100 * time.Millisecond) })
 		devtest.WaitUntil(t, "calls share a batch", func() bool { sendBurst(); return to.proxies.maxBatchSize.Load() > 1 })
-		to.proxies.setBatchEditor(func(batch *onelogv1.ResponseBatch) { batch.ShedWritePermille = 700 })
+		to.proxies.setBatchEditor(func(batch *onelogv1.ResponseBatch) { batch.CreditCount, batch.PauseMs = 1, 1 })
 		devtest.WaitUntil(t, "shed calls are reported", func() bool { sendBurst(); return to.proxies.shedCount.Load() > 0 })
 		hotSlot := uint32(keyspace.GetSlot([]byte(current.name)))
-		to.proxies.setBatchEditor(func(batch *onelogv1.ResponseBatch) { batch.HotSlot, batch.ShedHotPermille = hotSlot, 700 })
+		to.proxies.setBatchEditor(func(batch *onelogv1.ResponseBatch) {
+			batch.HotSlot, batch.HotCreditCount, batch.HotPauseMs = hotSlot, 1, 1
+		})
 		devtest.WaitUntil(t, "shed calls of the hot slot are reported", func() bool { sendBurst(); return to.proxies.shedHotCount.Load() > 0 })
 		require.LessOrEqual(t, to.proxies.shedCount.Load()+to.proxies.shedHotCount.Load(), shedCount.Load())
-		to.proxies.setBatchEditor(func(batch *onelogv1.ResponseBatch) { batch.HotSlot, batch.ShedHotPermille = hotSlot+1, 700 })
+		to.proxies.setBatchEditor(func(batch *onelogv1.ResponseBatch) { batch.HotSlot, batch.HotCreditCount = hotSlot+1, 1 })
 		devtest.WaitUntil(t, "no call is shed", func() bool { before := shedCount.Load(); sendBurst(); return shedCount.Load() == before })
+		to.proxies.setBatchEditor(func(batch *onelogv1.ResponseBatch) { batch.CreditCount = 1 })
+		for range 3 {
+			require.Equal(t, request.Applied, d.execute(newRequest(newIncrement(current.name, 1))).Outcome, "each finished call returns its credit")
+			appliedCount.Add(1)
+		}
+		before := shedCount.Load()
+		devtest.WaitUntil(t, "calls beyond the count are shed without a pause", func() bool { sendBurst(); return shedCount.Load() > before })
 		d.requireValue(fmt.Sprint(appliedCount.Load()), current.name)
 	})
 }

@@ -31,7 +31,7 @@ var admissionMutations = []mutation{
 	},
 	{
 		name:         "stalled_shards_count_as_backlog",
-		replacements: []replacement{{"internal/admission/controller.go", "} else if hasResults {", "} else if false {"}},
+		replacements: []replacement{{"internal/admission/backlog.go", "} else if hasResults {", "} else if false {"}},
 		tests:        []testName{{"internal/admission", "TestController_RefusesNothingBecauseOfStalledShards"}},
 	},
 }

@@ -1,6 +1,7 @@
 /** A call, its shard and its identity. Times are milliseconds of performance.now(). */
 
 import type { Connection } from "./connection.js";
+import type { Credits } from "./credits.js";
 import * as kv from "./generated/onelog/v1/kv.js";
 
 const MAX_TIMEOUT_MS = 55 * 60_000;
@@ -68,6 +69,7 @@ export class Call {
   readonly wallStartTime = Date.now();
   readonly deadline: number;
   connection: Connection | undefined;
+  credits: Credits | undefined;
   lastError: kv.Error | undefined;
   /** Set once an attempt of a write may have taken effect without a known result. */
   isUnknown = false;

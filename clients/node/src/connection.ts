@@ -5,6 +5,7 @@ import type net from "node:net";
 import { BinaryWriter, WireType } from "@bufbuild/protobuf/wire";
 
 import type { Call } from "./call.js";
+import { Credits } from "./credits.js";
 import type { Target } from "./discovery.js";
 import { describeError, dialNode, encodeFrame, FINAL_FLAG, FinalFrame, FrameSplitter, REQUEST_MAGIC } from "./framing.js";
 import * as kv from "./generated/onelog/v1/kv.js";
@@ -14,7 +15,7 @@ export const TICK_INTERVAL_MS = 10;
 const [SUSPECT_TICKS, PING_TICKS, SILENCE_TICKS] = [12, 15, 100];
 /** With 128 operations in each request, a batch then stays within the node's limits. */
 const [MAX_BATCH_COUNT, MAX_BATCH_SIZE] = [512, 1 << 20];
-const [SHED_BATCH_INTERVAL_MS, SHED_LIFETIME_MS] = [10, 1000];
+const CREDIT_LIFETIME_MS = 1000;
 const REQUESTS_FIELD = 1;
 
 export function getBackoff(failureCount: number, minMs: number, maxMs: number): number {
@@ -56,11 +57,11 @@ export class Connection {
   readonly #splitter = new FrameSplitter();
   #isConnected = false;
   #isFlushScheduled = false;
-  #shedPermilles = { read: 0, write: 0, hot: 0 };
+  readonly #credits = new Credits();
+  readonly #hotCredits = new Credits();
   #shedCounts = { read: 0, write: 0, hot: 0 };
   #hotSlot = 0;
   #receiveTime = 0;
-  #nextFlushTime = 0;
 
   constructor(listener: Listener, readonly node: Node, target: Target) {
     this.#listener = listener;
@@ -72,20 +73,21 @@ export class Connection {
     this.#socket.on("error", (error) => this.close(describeError(error))).on("end", () => this.close("the node has closed the connection"));
   }
 
-  /** Reports whether a new call is among those that the node has asked not to get, and counts it. */
+  /** Reports whether a new call has no credit, and counts it. Otherwise it takes one until it finishes. */
   shedCall(call: Call): boolean {
-    const kind = call.kind === "write" && this.#shedPermilles.hot > 0 && call.slot === this.#hotSlot ? "hot" : call.kind;
-    const permille = this.#shedPermilles[kind];
-    if (permille === 0 || (this.sent.size === 0 && call.startTime - this.#receiveTime > SHED_LIFETIME_MS)) {
-      return false;
+    const kind = call.kind === "write" && this.#hotCredits.count > 0 && call.slot === this.#hotSlot ? "hot" : call.kind;
+    const credits = kind === "hot" ? this.#hotCredits : this.#credits;
+    if (credits.isExhausted(call.startTime) && (this.sent.size > 0 || call.startTime - this.#receiveTime <= CREDIT_LIFETIME_MS)) {
+      this.#shedCounts[kind]++;
+      return true;
     }
-    const isShed = Math.random() * 1000 < permille;
-    this.#shedCounts[kind] += Number(isShed);
-    return isShed;
+    call.credits = credits;
+    credits.callCount++;
+    return false;
   }
 
   isShedding(): boolean {
-    return this.#shedPermilles.read + this.#shedPermilles.write > 0;
+    return this.#credits.count > 0;
   }
 
   addCall(call: Call): void {
@@ -112,16 +114,12 @@ export class Connection {
       return;
     }
     this.#isFlushScheduled = true;
-    if (this.isShedding()) {
-      setTimeout(() => this.#flush(), Math.max(this.#nextFlushTime - performance.now(), 1));
-    } else {
-      setImmediate(() => this.#flush());
-    }
+    setImmediate(() => this.#flush());
   }
 
   #flush(): void {
     const now = performance.now();
-    [this.#isFlushScheduled, this.#nextFlushTime] = [false, now + SHED_BATCH_INTERVAL_MS];
+    this.#isFlushScheduled = false;
     while (this.queued.size > 0 && !this.#socket.writableNeedDrain) {
       const writer = new BinaryWriter();
       let [count, size] = [0, 0];
@@ -180,7 +178,8 @@ export class Connection {
       throw new Error(`it belongs to node ${batch.nodeId}, expected node ${this.node.id}`);
     }
     this.#receiveTime = performance.now();
-    this.#shedPermilles = { read: batch.shedReadPermille, write: batch.shedWritePermille, hot: batch.shedHotPermille };
+    this.#credits.adoptLimit(batch.creditCount, batch.pauseMs, this.#receiveTime);
+    this.#hotCredits.adoptLimit(batch.hotCreditCount, batch.hotPauseMs, this.#receiveTime);
     this.#hotSlot = batch.hotSlot;
     if (this.node.connection === this && batch.draining) {
       this.#socket.write(encodeFrame(new Uint8Array(), FINAL_FLAG));

@@ -312,6 +312,9 @@ export class Router implements Listener {
   #finishCall(call: Call, response: kv.Response): void {
     this.#calls.delete(call);
     this.#outstandingSize -= call.encoded.length + CALL_OVERHEAD;
+    if (call.credits) {
+      call.credits.callCount--;
+    }
     if (call.sequence > 0) {
       call.shard.releaseSequence(call.sequence);
     }

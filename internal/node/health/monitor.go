@@ -19,6 +19,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -136,6 +137,11 @@ func (m *Monitor) CannotCallPeers() bool { return m.reachability.cannotCallPeers
 
 // IsReadingTables reports whether lookups keep the readers busy, as they do while the caches of a new leader are cold.
 func (m *Monitor) IsReadingTables() bool { return m.sampler.isReadingTables.Load() }
+
+// GetUtilization returns the recent utilization of the busiest worker, or that of the cores if it is higher.
+func (m *Monitor) GetUtilization() float64 {
+	return math.Float64frombits(m.sampler.utilizationBits.Load())
+}
 
 // HasFault reports whether the node cannot serve.
 func (m *Monitor) HasFault() bool { return m.faults.fault.Load() != nil }

@@ -2,6 +2,7 @@ package health
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -29,9 +30,9 @@ type sampler struct {
 	*environment
 	pinger pinger
 	// latencies is indexed by latencyKind. The pinger has the round trips.
-	latencies                    [roundTripLatency]movingMean
-	saturationRate               atomic.Uint64
-	isReadBound, isReadingTables atomic.Bool
+	latencies                       [roundTripLatency]movingMean
+	saturationRate, utilizationBits atomic.Uint64
+	isReadBound, isReadingTables    atomic.Bool
 	// stallTime is the time.Duration of the syncs above minStall that have ended in this sample.
 	stallTime atomic.Int64
 	// slowReason is nil unless the node is slow.
@@ -98,6 +99,7 @@ func (s *sampler) run(ctx context.Context) {
 			return
 		}
 		s.takeSample(time.Since(startTime), interval)
+		s.publishUtilization()
 		s.saturation.addSample(&s.sample)
 		s.isReadBound.Store(s.saturation.isReadBound())
 		if s.saturationRate.Swap(s.saturation.getSaturationRate()) == 0 && s.saturation.isSaturated {
@@ -116,6 +118,15 @@ func (s *sampler) run(ctx context.Context) {
 			time.AfterFunc(rand.N(interval), func() { s.pinger.sendPings(&report) })
 		}
 	}
+}
+
+// publishUtilization averages the latest sample with the earlier ones.
+func (s *sampler) publishUtilization() {
+	utilization := s.sample.coreUtilization
+	for _, worker := range s.sample.workers {
+		utilization = max(utilization, worker.utilization)
+	}
+	s.utilizationBits.Store(math.Float64bits((min(utilization, 1) + math.Float64frombits(s.utilizationBits.Load())) / 2))
 }
 
 func (s *sampler) measureLoopDelays() {

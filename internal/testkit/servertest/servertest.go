@@ -135,6 +135,9 @@ func (n *Node) HasClusterTime() bool { return !n.LacksClusterTime.Load() }
 // CountRefusal implements server.Node.
 func (n *Node) CountRefusal(reason onelogv1.RefusalReason) { n.RefusalCounts[reason].Add(1) }
 
+// GetUtilization implements server.Node. Every delay of the handler counts as a queue.
+func (*Node) GetUtilization() float64 { return 1 }
+
 // IsReady implements server.Node.
 func (n *Node) IsReady() bool { return n.ClockError.Load() == 0 }
 

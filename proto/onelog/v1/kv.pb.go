@@ -2095,15 +2095,16 @@ type ResponseBatch struct {
 	Routing *Routing `protobuf:"bytes,4,opt,name=routing,proto3" json:"routing,omitempty"`
 	// At first the leaders of all shards that have a replica on the sender, and then at least those that have changed.
 	Leaders []*Leadership `protobuf:"bytes,5,rep,name=leaders,proto3" json:"leaders,omitempty"`
-	// The node is overloaded. Until its next batch, or for 1 s if it owes no response, the client should refuse this share of
-	// its new writes and reads for the node, chosen at random, instead of sending them. At most 990.
-	ShedWritePermille uint32 `protobuf:"varint,8,opt,name=shed_write_permille,json=shedWritePermille,proto3" json:"shed_write_permille,omitempty"`
-	ShedReadPermille  uint32 `protobuf:"varint,9,opt,name=shed_read_permille,json=shedReadPermille,proto3" json:"shed_read_permille,omitempty"`
-	// If not 0, it replaces shed_write_permille for the writes of hot_slot, which has most of the node's load.
-	ShedHotPermille uint32 `protobuf:"varint,10,opt,name=shed_hot_permille,json=shedHotPermille,proto3" json:"shed_hot_permille,omitempty"`
-	HotSlot         uint32 `protobuf:"varint,11,opt,name=hot_slot,json=hotSlot,proto3" json:"hot_slot,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If not 0, the node is overloaded. Until its next batch, or for 1 s if it owes no response, the client should refuse a new
+	// request for the node instead of sending it, while it has this many unfinished ones, and for pause_ms after this batch.
+	CreditCount uint32 `protobuf:"varint,8,opt,name=credit_count,json=creditCount,proto3" json:"credit_count,omitempty"`
+	PauseMs     uint32 `protobuf:"varint,9,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
+	// If not 0, it and hot_pause_ms apply instead to the writes of hot_slot, which has most of the node's load.
+	HotCreditCount uint32 `protobuf:"varint,10,opt,name=hot_credit_count,json=hotCreditCount,proto3" json:"hot_credit_count,omitempty"`
+	HotSlot        uint32 `protobuf:"varint,11,opt,name=hot_slot,json=hotSlot,proto3" json:"hot_slot,omitempty"`
+	HotPauseMs     uint32 `protobuf:"varint,12,opt,name=hot_pause_ms,json=hotPauseMs,proto3" json:"hot_pause_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -2171,23 +2172,23 @@ func (x *ResponseBatch) GetLeaders() []*Leadership {
 	return nil
 }
 
-func (x *ResponseBatch) GetShedWritePermille() uint32 {
+func (x *ResponseBatch) GetCreditCount() uint32 {
 	if x != nil {
-		return x.ShedWritePermille
+		return x.CreditCount
 	}
 	return 0
 }
 
-func (x *ResponseBatch) GetShedReadPermille() uint32 {
+func (x *ResponseBatch) GetPauseMs() uint32 {
 	if x != nil {
-		return x.ShedReadPermille
+		return x.PauseMs
 	}
 	return 0
 }
 
-func (x *ResponseBatch) GetShedHotPermille() uint32 {
+func (x *ResponseBatch) GetHotCreditCount() uint32 {
 	if x != nil {
-		return x.ShedHotPermille
+		return x.HotCreditCount
 	}
 	return 0
 }
@@ -2195,6 +2196,13 @@ func (x *ResponseBatch) GetShedHotPermille() uint32 {
 func (x *ResponseBatch) GetHotSlot() uint32 {
 	if x != nil {
 		return x.HotSlot
+	}
+	return 0
+}
+
+func (x *ResponseBatch) GetHotPauseMs() uint32 {
+	if x != nil {
+		return x.HotPauseMs
 	}
 	return 0
 }
@@ -3399,12 +3407,14 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12,\n" +
 	"\arouting\x18\x04 \x01(\v2\x12.onelog.v1.RoutingR\arouting\x12/\n" +
-	"\aleaders\x18\x05 \x03(\v2\x15.onelog.v1.LeadershipR\aleaders\x12.\n" +
-	"\x13shed_write_permille\x18\b \x01(\rR\x11shedWritePermille\x12,\n" +
-	"\x12shed_read_permille\x18\t \x01(\rR\x10shedReadPermille\x12*\n" +
-	"\x11shed_hot_permille\x18\n" +
-	" \x01(\rR\x0fshedHotPermille\x12\x19\n" +
-	"\bhot_slot\x18\v \x01(\rR\ahotSlot\"X\n" +
+	"\aleaders\x18\x05 \x03(\v2\x15.onelog.v1.LeadershipR\aleaders\x12!\n" +
+	"\fcredit_count\x18\b \x01(\rR\vcreditCount\x12\x19\n" +
+	"\bpause_ms\x18\t \x01(\rR\apauseMs\x12(\n" +
+	"\x10hot_credit_count\x18\n" +
+	" \x01(\rR\x0ehotCreditCount\x12\x19\n" +
+	"\bhot_slot\x18\v \x01(\rR\ahotSlot\x12 \n" +
+	"\fhot_pause_ms\x18\f \x01(\rR\n" +
+	"hotPauseMs\"X\n" +
 	"\n" +
 	"Leadership\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1b\n" +

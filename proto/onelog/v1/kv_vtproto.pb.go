@@ -478,10 +478,11 @@ func (m *ResponseBatch) CloneVT() *ResponseBatch {
 	r.Draining = m.Draining
 	r.NodeId = m.NodeId
 	r.Routing = m.Routing.CloneVT()
-	r.ShedWritePermille = m.ShedWritePermille
-	r.ShedReadPermille = m.ShedReadPermille
-	r.ShedHotPermille = m.ShedHotPermille
+	r.CreditCount = m.CreditCount
+	r.PauseMs = m.PauseMs
+	r.HotCreditCount = m.HotCreditCount
 	r.HotSlot = m.HotSlot
+	r.HotPauseMs = m.HotPauseMs
 	if rhs := m.Responses; rhs != nil {
 		tmpContainer := make([]*Response, len(rhs))
 		for k, v := range rhs {
@@ -1576,16 +1577,19 @@ func (this *ResponseBatch) EqualVT(that *ResponseBatch) bool {
 			}
 		}
 	}
-	if this.ShedWritePermille != that.ShedWritePermille {
+	if this.CreditCount != that.CreditCount {
 		return false
 	}
-	if this.ShedReadPermille != that.ShedReadPermille {
+	if this.PauseMs != that.PauseMs {
 		return false
 	}
-	if this.ShedHotPermille != that.ShedHotPermille {
+	if this.HotCreditCount != that.HotCreditCount {
 		return false
 	}
 	if this.HotSlot != that.HotSlot {
+		return false
+	}
+	if this.HotPauseMs != that.HotPauseMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3378,23 +3382,28 @@ func (m *ResponseBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HotPauseMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HotPauseMs))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.HotSlot != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HotSlot))
 		i--
 		dAtA[i] = 0x58
 	}
-	if m.ShedHotPermille != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShedHotPermille))
+	if m.HotCreditCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HotCreditCount))
 		i--
 		dAtA[i] = 0x50
 	}
-	if m.ShedReadPermille != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShedReadPermille))
+	if m.PauseMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PauseMs))
 		i--
 		dAtA[i] = 0x48
 	}
-	if m.ShedWritePermille != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShedWritePermille))
+	if m.CreditCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreditCount))
 		i--
 		dAtA[i] = 0x40
 	}
@@ -4971,17 +4980,20 @@ func (m *ResponseBatch) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.ShedWritePermille != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShedWritePermille))
+	if m.CreditCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreditCount))
 	}
-	if m.ShedReadPermille != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShedReadPermille))
+	if m.PauseMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PauseMs))
 	}
-	if m.ShedHotPermille != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShedHotPermille))
+	if m.HotCreditCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HotCreditCount))
 	}
 	if m.HotSlot != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HotSlot))
+	}
+	if m.HotPauseMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HotPauseMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8813,9 +8825,9 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShedWritePermille", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CreditCount", wireType)
 			}
-			m.ShedWritePermille = 0
+			m.CreditCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8825,16 +8837,16 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ShedWritePermille |= uint32(b&0x7F) << shift
+				m.CreditCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShedReadPermille", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PauseMs", wireType)
 			}
-			m.ShedReadPermille = 0
+			m.PauseMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8844,16 +8856,16 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ShedReadPermille |= uint32(b&0x7F) << shift
+				m.PauseMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShedHotPermille", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HotCreditCount", wireType)
 			}
-			m.ShedHotPermille = 0
+			m.HotCreditCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8863,7 +8875,7 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ShedHotPermille |= uint32(b&0x7F) << shift
+				m.HotCreditCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8883,6 +8895,25 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HotSlot |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HotPauseMs", wireType)
+			}
+			m.HotPauseMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HotPauseMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14880,9 +14911,9 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 8:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShedWritePermille", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field CreditCount", wireType)
 			}
-			m.ShedWritePermille = 0
+			m.CreditCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -14892,16 +14923,16 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ShedWritePermille |= uint32(b&0x7F) << shift
+				m.CreditCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShedReadPermille", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PauseMs", wireType)
 			}
-			m.ShedReadPermille = 0
+			m.PauseMs = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -14911,16 +14942,16 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ShedReadPermille |= uint32(b&0x7F) << shift
+				m.PauseMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
 		case 10:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ShedHotPermille", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field HotCreditCount", wireType)
 			}
-			m.ShedHotPermille = 0
+			m.HotCreditCount = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -14930,7 +14961,7 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ShedHotPermille |= uint32(b&0x7F) << shift
+				m.HotCreditCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14950,6 +14981,25 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HotSlot |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HotPauseMs", wireType)
+			}
+			m.HotPauseMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HotPauseMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

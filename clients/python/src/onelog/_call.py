@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING
 
 import xxhash
 
+from ._credits import Credits
 from .v1 import kv_pb2 as kv
 
 if TYPE_CHECKING:
@@ -54,7 +55,7 @@ class Call:
     __slots__ = (
         "request", "size", "is_read", "accepts_follower", "has_key", "on_done", "start_time", "wall_start_time",
         "deadline", "shard", "sequence", "connection", "request_id", "term", "is_unknown", "last_error",
-        "failure_count", "overload_count", "renewal_count", "slot",
+        "failure_count", "overload_count", "renewal_count", "slot", "credits",
     )
     shard: Shard
 
@@ -75,6 +76,7 @@ class Call:
             self.accepts_follower = bool(request.scan.consistency)
         self.has_key = not self.is_read and request.HasField("idempotency")
         self.connection: "Connection | None" = None
+        self.credits: Credits | None = None
         self.last_error: kv.Error | None = None
         # Set once an attempt of a write may have taken effect without a known result.
         self.is_unknown = False

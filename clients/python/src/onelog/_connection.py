@@ -11,6 +11,7 @@ from typing import Protocol, cast
 from google.protobuf.message import DecodeError
 
 from ._call import Call
+from ._credits import Credits
 from ._framing import FINAL_FLAG, HEADER, encode_preamble, get_dial_arguments
 from .v1 import kv_pb2 as kv
 
@@ -19,7 +20,7 @@ TICK_INTERVAL = 0.01
 _SUSPECT_TICKS, _PING_TICKS, _SILENCE_TICKS = 12, 15, 100
 # With 128 operations in each request, a batch then stays within the node's limits.
 _MAX_BATCH_COUNT, _MAX_BATCH_SIZE = 512, 1 << 20
-_SHED_BATCH_INTERVAL, _SHED_LIFETIME = 0.01, 1.0
+_CREDIT_LIFETIME = 1.0
 
 
 def get_backoff(failure_count: int, minimum: float, maximum: float) -> float:
@@ -59,9 +60,9 @@ class Connection(asyncio.Protocol):
         self._transport: asyncio.Transport | None = None
         self._input = bytearray()
         self._is_flush_scheduled = self._is_writing_paused = False
-        # Both have the writes, the reads, and the writes of the hot slot.
-        self._shed_permilles, self._shed_counts, self._hot_slot = (0, 0, 0), [0, 0, 0], 0
-        self._receive_time = self._next_flush_time = 0.0
+        self._credits, self._hot_credits, self._hot_slot, self._receive_time = Credits(), Credits(), 0, 0.0
+        # These are the writes, the reads, and the writes of the hot slot.
+        self._shed_counts = [0, 0, 0]
         self._dial_task = self._loop.create_task(self._dial(tls))
 
     async def _dial(self, tls: ssl.SSLContext | None) -> None:
@@ -89,17 +90,18 @@ class Connection(asyncio.Protocol):
         self._schedule_flush()
 
     def shed_call(self, call: Call, now: float) -> bool:
-        """Reports whether a new call is among those that the node has asked not to get, and counts it."""
-        kind = 1 if call.is_read else 2 if self._shed_permilles[2] and call.slot == self._hot_slot else 0
-        permille = self._shed_permilles[kind]
-        if not permille or (not self.sent and now - self._receive_time > _SHED_LIFETIME):
-            return False
-        is_shed = random.randrange(1000) < permille
-        self._shed_counts[kind] += is_shed
-        return is_shed
+        """Reports whether a new call has no credit, and counts it. Otherwise it takes one until it finishes."""
+        kind = 1 if call.is_read else 2 if self._hot_credits.count and call.slot == self._hot_slot else 0
+        credits = self._hot_credits if kind == 2 else self._credits
+        if credits.is_exhausted(now) and (self.sent or now - self._receive_time <= _CREDIT_LIFETIME):
+            self._shed_counts[kind] += 1
+            return True
+        call.credits = credits
+        credits.call_count += 1
+        return False
 
     def is_shedding(self) -> bool:
-        return any(self._shed_permilles[:2])
+        return self._credits.count > 0
 
     def add_call(self, call: Call) -> None:
         call.connection, self.queued[call.request_id] = self, call
@@ -116,14 +118,10 @@ class Connection(asyncio.Protocol):
     def _schedule_flush(self) -> None:
         if self.is_ready and self.queued and not self._is_flush_scheduled:
             self._is_flush_scheduled = True
-            if self.is_shedding():
-                self._loop.call_later(self._next_flush_time - time.monotonic(), self._flush)
-            else:
-                self._loop.call_soon(self._flush)
+            self._loop.call_soon(self._flush)
 
     def _flush(self) -> None:
         self._is_flush_scheduled, now = False, time.monotonic()
-        self._next_flush_time = now + _SHED_BATCH_INTERVAL
         while self.queued and not self._is_writing_paused:
             requests, size = [], 0
             for call in list(itertools.islice(self.queued.values(), _MAX_BATCH_COUNT)):
@@ -172,7 +170,8 @@ class Connection(asyncio.Protocol):
         if batch.node_id not in (0, self.node.id):
             return self.close(f"it belongs to node {batch.node_id}, expected node {self.node.id}")
         self._receive_time, self._hot_slot = time.monotonic(), batch.hot_slot
-        self._shed_permilles = batch.shed_write_permille, batch.shed_read_permille, batch.shed_hot_permille
+        self._credits.adopt_limit(batch.credit_count, batch.pause_ms, self._receive_time)
+        self._hot_credits.adopt_limit(batch.hot_credit_count, batch.hot_pause_ms, self._receive_time)
         if self.node.connection is self and batch.draining:
             assert self._transport
             self._transport.write(HEADER.pack(FINAL_FLAG))

@@ -265,6 +265,8 @@ class Router:
     def _finish_call(self, call: Call, response: kv.Response) -> None:
         self._calls.remove(call)
         self._outstanding_size -= call.size + _CALL_OVERHEAD
+        if call.credits:
+            call.credits.call_count -= 1
         if call.sequence:
             call.shard.release_sequence(call.sequence)
         call.on_done(response)

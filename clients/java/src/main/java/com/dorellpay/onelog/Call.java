@@ -26,6 +26,8 @@ final class Call {
   private final long wallStartTime = System.currentTimeMillis();
 
   Connection connection;
+  /** Null, or counts the call until it finishes. */
+  Credits credits;
   Kv.Error lastError = Kv.Error.getDefaultInstance();
   /** Set once an attempt of a write may have taken effect without a known result. */
   boolean isUnknown;

@@ -6,8 +6,6 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.stream.Stream;
 import onelog.v1.Kv;
@@ -26,8 +24,7 @@ final class Connection {
   /** With 128 operations in each request, a batch then stays within the node's limits. */
   private static final int MAX_BATCH_COUNT = 512;
   private static final int MAX_BATCH_SIZE = 1 << 20;
-  private static final int SHED_BATCH_INTERVAL_MS = 10;
-  private static final int SHED_LIFETIME_MS = 1000;
+  private static final int CREDIT_LIFETIME_MS = 1000;
   private static final int HOT = 2;
 
   final Node node;
@@ -48,8 +45,9 @@ final class Connection {
   private boolean isConnected;
   private boolean isDraining;
   private int silentTicks;
-  /** Both are indexed by Call.kind, or by HOT for the writes of hotSlot. */
-  private final int[] shedPermilles = new int[3];
+  private final Credits credits = new Credits();
+  private final Credits hotCredits = new Credits();
+  /** It is indexed by Call.kind, or by HOT for the writes of hotSlot. */
   private final int[] shedCounts = new int[3];
   private int hotSlot;
   private long receiveTime;
@@ -64,17 +62,22 @@ final class Connection {
     Timing.startThread("writer", this::writeFrames);
   }
 
-  /** Reports whether a new call is among those that the node has asked not to get, and counts it. */
+  /** Reports whether a new call has no credit, and counts it. Otherwise it takes one until it finishes. */
   boolean shedCall(Call call) {
-    int kind = call.kind == Call.WRITE && shedPermilles[HOT] > 0 && call.slot == hotSlot ? HOT : call.kind;
-    boolean hasLapsed = sent.isEmpty() && call.startTime - receiveTime > SHED_LIFETIME_MS;
-    boolean isShed = !hasLapsed && ThreadLocalRandom.current().nextInt(1000) < shedPermilles[kind];
-    shedCounts[kind] += isShed ? 1 : 0;
-    return isShed;
+    int kind = call.kind == Call.WRITE && hotCredits.count > 0 && call.slot == hotSlot ? HOT : call.kind;
+    Credits selected = kind == HOT ? hotCredits : credits;
+    long now = Timing.getNow();
+    if (selected.isExhausted(now) && (!sent.isEmpty() || now - receiveTime <= CREDIT_LIFETIME_MS)) {
+      shedCounts[kind]++;
+      return true;
+    }
+    call.credits = selected;
+    selected.callCount++;
+    return false;
   }
 
   boolean isShedding() {
-    return shedPermilles[Call.READ] + shedPermilles[Call.WRITE] > 0;
+    return credits.count > 0;
   }
 
   boolean isSuspect() {
@@ -165,16 +168,11 @@ final class Connection {
         isConnected = true;
         silentTicks = 0;
       }
-      long nextBatchTime = isShedding() && queued.size() < MAX_BATCH_COUNT ? Timing.getNow() + SHED_BATCH_INTERVAL_MS : 0;
       while (!isClosed && !isDraining) {
-        long delayMs = nextBatchTime - Timing.getNow();
-        if (ping != null || isReady && !queued.isEmpty() && delayMs <= 0) {
+        if (ping != null || isReady && !queued.isEmpty()) {
           return takeBatch();
-        } else if (delayMs > 0) {
-          hasOutput.await(delayMs, TimeUnit.MILLISECONDS);
-        } else {
-          hasOutput.await();
         }
+        hasOutput.await();
       }
       return null;
     } finally {
@@ -225,9 +223,8 @@ final class Connection {
   private void handleBatch(Kv.ResponseBatch batch) {
     receiveTime = Timing.getNow();
     silentTicks = 0;
-    shedPermilles[Call.READ] = batch.getShedReadPermille();
-    shedPermilles[Call.WRITE] = batch.getShedWritePermille();
-    shedPermilles[HOT] = batch.getShedHotPermille();
+    credits.adoptLimit(batch.getCreditCount(), batch.getPauseMs(), receiveTime);
+    hotCredits.adoptLimit(batch.getHotCreditCount(), batch.getHotPauseMs(), receiveTime);
     hotSlot = batch.getHotSlot();
     if (node.connection == this && batch.getDraining()) {
       isDraining = true;

@@ -363,6 +363,9 @@ final class Router {
   private void finishCall(Call call, Kv.Response response) {
     calls.remove(call);
     outstandingSize -= call.size + CALL_OVERHEAD;
+    if (call.credits != null) {
+      call.credits.callCount--;
+    }
     if (call.request.hasSession()) {
       call.shard.releaseSequence(call.request.getSessionOrBuilder().getSequence());
     }
