@@ -61,6 +61,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | monitoring | [The server's log output](log-output.md) | current |
 | monitoring | [Metrics and the status page](observability.md) | current |
 | node | [The division of `node`](node-packages.md) | current |
+| overload | [Credits instead of an admission ratio](credits.md) | current |
 | overload | [One admission controller per node, and a ratio for its clients](node-admission.md) | current |
 | overload | [Overload: a bound on the delay, deadlines and fair shares](overload-delay.md) | current |
 | overload | [Goodput and latency under overload, after the first controller](overload-goodput.md) | current |
