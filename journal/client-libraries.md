@@ -47,3 +47,18 @@ All on a host with a load average near its 32 vCPUs.
 ## Not built
 
 The libraries do not relay through a follower when only they cannot reach a leader, and ignore the response to an abandoned attempt. The protocol allows both.
+
+## The limit of Python's blocking threads
+
+A program without the library shows it: 256 threads each put a lock in a queue and wait for it, and one thread releases the locks. Single runs of 1.5 s on a busy host, Python 3.11:
+
+| Who wakes a thread | Calls/s without work | With about 11 µs of work per call |
+|---|---|---|
+| One thread wakes all, as the library does | 18,200 | 15,600 |
+| Each wakes the next before its own work | 20,600 | 13,200 |
+| Each wakes the next just before it sleeps | 21,900 | 15,300 |
+| One wakes all, and the process is pinned to one core | 108,800 | 46,900 |
+
+Each call makes two to four context switches, and waking an idle core of a virtual machine costs about 50 µs of system time. The guess that a chain of wakeups would avoid the queue at the
+interpreter's lock was wrong. Five times the HTTP rate is 15,000 calls/s, so that floor leaves no time for the library's 30 µs per call. Of those, 17 are Debian's `protobuf`, which
+works by reflection; serializing each request only once would save about 2. A library must not pin its callers' threads, so the manual shows `submit` in groups, and pinning per process.

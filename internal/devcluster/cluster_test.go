@@ -57,6 +57,12 @@ func TestCluster_ControlsNodesAndKeepsClusterFileCurrent(t *testing.T) {
 	devtest.WaitUntil(t, "the exit is reported", func() bool { return cluster.CheckProcesses() != nil })
 }
 
+func TestStart_IgnoresTheCertificatesOfTheShell(t *testing.T) {
+	t.Setenv("ONELOG_TLS_CA", "absent.crt")
+	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ShardCount: 1})
+	require.NotZero(t, cluster.GetShape().ClusterID)
+}
+
 func TestStart_ReportsNodeLogWhenNodeExits(t *testing.T) {
 	_, err := devcluster.Start(devtest.NewContext(t), devcluster.Options{
 		Binary: devtest.BuildBinary(t), DataDirectory: t.TempDir(), ServerArguments: []string{"--no-such-flag"},

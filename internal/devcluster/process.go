@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -40,7 +42,9 @@ func startProcess(command []string, logFile string, variables ...string) (*proce
 	defer output.Close()
 	child := exec.Command(command[0], command[1:]...)
 	child.Stdout, child.Stderr = output, output
-	child.Env = append(os.Environ(), variables...)
+	// The shell may have the certificates of an operator, or of an earlier local cluster.
+	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "ONELOG_TLS_") })
+	child.Env = append(inherited, variables...)
 	child.SysProcAttr = newProcessAttributes()
 	p := &process{exited: make(chan struct{})}
 	started := make(chan error)

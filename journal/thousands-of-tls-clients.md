@@ -1,0 +1,35 @@
+---
+kind: decision
+area: client
+status: current
+---
+# Thousands of TLS clients reconnect: the generator was the limit
+
+## Problem
+
+After both nodes of 9,000 TLS clients were killed, the longest write took 31 s, against a target of 5 s. The suspects were session resumption, the handshake rate limit,
+the key exchange and the backoff.
+
+## Cause
+
+None of them. In a repeat, all but 13 writes had ended within about 3 s. The errors that the report kept said `too many open files`: the scenario ran all clients in one process with a limit
+of 20,000, and a client that has found the leader at its third try keeps three connections. `bench/reconnect.sh` replaces the scenario, and runs the clients in four processes.
+
+## Not changed
+
+CPU µs per handshake with client certificates, both sides together, over loopback, in one run of 500 each on a busy host:
+
+| Key exchange | Full | Resumed |
+|---|---|---|
+| X25519 with ML-KEM, Go's default | 1,745 | 630 |
+| X25519 | 818 | 716 |
+| P-256 | 1,356 | 671 |
+
+The noise is as large as the differences. Even the highest figure makes 10,000 handshakes 17 s of CPU, of which the clients' machines pay about half. Dropping ML-KEM would weaken
+every connection to save a second or less in a double fault. A ticket key that all nodes share would allow resumption at another node, but needs distribution and rotation.
+
+## A new replica behind a cut link
+
+The learner on a restarted node still needs answers from a majority of the voters. Without them, a store that was rolled back to before it had the replica would create it
+anew, and forget its votes. A third node could relay those answers, but that changes the detection of old disks, for a case that needs a restart, a stopped voter and a cut link.
+It stays a [known issue](../docs/reference/known-issues.md).
