@@ -27,6 +27,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | client | [HTTP identities, conditions and hosts](http-semantics.md) | current |
 | client | [Nodes push leaders](pushed-leaders.md) | current |
 | client | [A client without probes, limiters or saturation detectors](small-client.md) | current |
+| client | [Thousands of TLS clients reconnect: the generator was the limit](thousands-of-tls-clients.md) | current |
 | commands | [Deadlines of the admin client](admin-deadlines.md) | current |
 | commands | [Outcomes and files of commands](command-outcomes.md) | current |
 | consensus | [Failover in 400 ms](failover.md) | current |
