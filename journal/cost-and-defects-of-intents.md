@@ -14,12 +14,13 @@ Nearly all of that is cache misses: the same work on one hot counter takes under
 |---|---|
 | A commit reuses its task, and reads the intent without a message. A holder and a lock have their first claim inline. Intents are copied into slabs | `BenchmarkEscrow`, a prepare and a commit: 14 → 3 allocations, 2.7 → 2.2 µs with 64 pending increments, and 4.3 → 2.9 µs with 16,384 |
 | An intent has an encoding of its own, and a decision or resolution replaces the request's summary | 74 → 58 log bytes for the participant, and 11 fewer for the home. A transfer has 240 to 260 per replica, from 290 |
+| So has a decision | 6 fewer bytes for the home |
 | Intents and decisions are in open-addressed tables that a follower prefetches | Applying and prefetching, relative to evaluation in the same profile: 1.05 and 0.86 → 0.72 and 0.64. That is about 3% of all CPU time |
 | A write that has read a hold deletes its timer | 40,000 holds that expire at once beside 360,000 settled ones, on five nodes of a busy host, one run each: the last refund after 1.4 → 0.6 s |
 
 Escrow was already O(1), because it keeps two sums and two bounds. A capture in a participant still leaves its timer, because a commit does not read the record.
 
-Not built: a compact decision, which would save 7 bytes per replica, and removal by sequence number, which would need numbers for decisions in the applied state.
+Not built: the removal of a decision by a sequence number, which would save 7 bytes, and would need numbers for decisions in the applied state.
 The rest of the leader's profile has no line above 1.3%.
 
 ## Defects

@@ -2,8 +2,6 @@ package kv
 
 import (
 	"encoding/binary"
-	"fmt"
-	"slices"
 
 	"github.com/dorellpay/onelog/internal/shardtime"
 	"github.com/dorellpay/onelog/internal/wire"
@@ -104,25 +102,4 @@ func appendGraceEffect(entry []byte, bound *nodev1.GraceBound) []byte {
 
 func appendAttemptEffect(entry []byte, tag byte, attemptID uint64) []byte {
 	return binary.LittleEndian.AppendUint64(append(entry, tag), attemptID)
-}
-
-type encodable interface {
-	SizeVT() int
-	MarshalToSizedBufferVT(buffer []byte) (int, error)
-}
-
-// appendMessage appends the size of message and its encoding.
-func appendMessage(buffer []byte, message encodable) []byte {
-	size := message.SizeVT()
-	return appendEncoding(binary.AppendUvarint(buffer, uint64(size)), message, size)
-}
-
-func appendEncoding(buffer []byte, message encodable, size int) []byte {
-	start := len(buffer)
-	buffer = slices.Grow(buffer, size)[:start+size]
-	_, err := message.MarshalToSizedBufferVT(buffer[start:])
-	if err != nil {
-		panic(fmt.Sprintf("encode %T of %d bytes: %v", message, size, err))
-	}
-	return buffer
 }

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"fmt"
+	"slices"
 	"unsafe"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
@@ -290,7 +291,13 @@ func (e *Evaluator) checkSession(identity *onelogv1.Session) *onelogv1.Response 
 }
 
 func appendResponse(buffer []byte, response *onelogv1.Response) []byte {
-	return appendEncoding(buffer, response, response.SizeVT())
+	start, size := len(buffer), response.SizeVT()
+	buffer = slices.Grow(buffer, size)[:start+size]
+	_, err := response.MarshalToSizedBufferVT(buffer[start:])
+	if err != nil {
+		panic(fmt.Sprintf("encode a response of %d bytes: %v", size, err))
+	}
+	return buffer
 }
 
 func decodeResponse(encoded []byte) *onelogv1.Response {

@@ -87,7 +87,7 @@ func (e *Evaluator) holdPart(task *Task, response *onelogv1.Response, now uint64
 // logIntent logs scratch.writes as an intent, and returns its ID. That is a version of its own, above those of its records.
 func (e *Evaluator) logIntent(task *Task, scratch *Scratch) uint64 {
 	step, changes := task.Request.Step, scratch.writes
-	scratch.response = appendHomeSlot(scratch.response[:0], step.SenderSlot)
+	scratch.response = appendSlot(scratch.response[:0], step.SenderSlot)
 	// Every operation has a write, so the first key has the slot by which the home knows the part.
 	for index, operation := range task.Request.Operations {
 		claim := &scratch.claims[scratch.claimIndexes[index]]
@@ -140,7 +140,8 @@ func (e *Evaluator) UnlockRead(step *onelogv1.Step, now uint64) (hasLasted bool)
 func (e *Evaluator) logDecision(task *Task, scratch *Scratch) {
 	e.beginPart(tagDecision, task.Transaction.GetAttemptID())
 	task.Transaction.Decide(&scratch.decision)
-	e.entry = appendMessage(e.entry, &scratch.decision)
+	scratch.response = appendDecision(scratch.response[:0], &scratch.decision)
+	e.entry = wire.AppendBytes(e.entry, scratch.response)
 }
 
 // ForgetDecisions removes decisions in the open entry.

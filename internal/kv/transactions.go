@@ -52,8 +52,7 @@ func newTransactionTable(applied *nodev1.AppliedState) transactionTable {
 		table.intents.addValue(intent.AttemptId, storedIntent{intent.Id, intent.PreparedAtMs, encodeIntent(intent)})
 	}
 	for _, decision := range applied.Decisions {
-		// Marshaling cannot fail.
-		encoded, _ := (&nodev1.Decision{HomeSlot: decision.HomeSlot, Parts: decision.Parts}).MarshalVT()
+		encoded := appendDecision(nil, decision)
 		table.decisions.addValue(decision.AttemptId, encoded)
 		table.decisionSize += storedOverhead + len(encoded)
 	}
@@ -108,13 +107,7 @@ func (s *State) ListIntents() (intents []*nodev1.Intent) {
 // ListDecisions returns the decisions in the same order on every replica.
 func (s *State) ListDecisions() (decisions []*nodev1.Decision) {
 	for attemptID, encoded := range s.transactions.decisions.listValues() {
-		decision := &nodev1.Decision{AttemptId: attemptID}
-		err := decision.UnmarshalVT(encoded)
-		if err != nil {
-			// Checksums cover every source of a decision.
-			panic(fmt.Sprintf("decode the decision of attempt %016x: %v", attemptID, err))
-		}
-		decisions = append(decisions, decision)
+		decisions = append(decisions, decodeDecision(attemptID, encoded))
 	}
 	slices.SortFunc(decisions, func(a, b *nodev1.Decision) int { return cmp.Compare(a.AttemptId, b.AttemptId) })
 	return decisions

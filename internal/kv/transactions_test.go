@@ -30,10 +30,10 @@ func TestState_KeepsIntentsAndDecisionsAcrossFlushes(t *testing.T) {
 		{Key: []byte("read")}, {Key: []byte("put"), Mode: nodev1.Intent_MODE_EXCLUSIVE, OperationType: uint32(request.PutWithOnExpiry), Record: []byte("record")},
 		{Key: []byte("counter"), Mode: nodev1.Intent_MODE_ESCROW, OperationType: uint32(request.Increment), Delta: -3, Min: new(int64(0)), Max: new(int64(math.MinInt64))},
 	}
-	parts := []*nodev1.Decision_Part{{Slot: 4, IntentId: 6}}
+	parts := []*nodev1.Decision_Part{{Slot: 4, IntentId: 6}, {Slot: 300, LastSlot: 65534, IntentId: math.MaxUint64}}
 	applied, err := applyEffects(t, &nodev1.AppliedState{},
 		encodeIntentEffect(8, 5, &nodev1.Intent{HomeSlot: 2, Writes: writes}), encodeIntentEffect(7, 6, &nodev1.Intent{}),
-		appendMessage(appendAttemptEffect(nil, tagDecision, 7), &nodev1.Decision{HomeSlot: 1, Parts: parts}))
+		wire.AppendBytes(appendAttemptEffect(nil, tagDecision, 7), appendDecision(nil, &nodev1.Decision{HomeSlot: 1, Parts: parts})))
 	require.NoError(t, err)
 	first, second := &nodev1.Intent{AttemptId: 7, Id: 6, PreparedAtMs: 1}, &nodev1.Intent{AttemptId: 8, Id: 5, PreparedAtMs: 1, HomeSlot: 2, Writes: writes}
 	expected := &nodev1.AppliedState{

@@ -13,7 +13,7 @@ import (
 // The log and the transactionTable have an intent as its home slot and its writes. A write is a header byte, its key,
 // its delta, the bounds that the header names, and in nodev1.Intent_MODE_EXCLUSIVE its record.
 const (
-	homeSlotSize = 2
+	slotSize = 2
 
 	writeModeMask  = 3
 	writeHasMin    = 4
@@ -21,8 +21,12 @@ const (
 	writeTypeShift = 4
 )
 
-func appendHomeSlot(buffer []byte, homeSlot uint32) []byte {
-	return binary.LittleEndian.AppendUint16(buffer, uint16(homeSlot))
+func appendSlot(buffer []byte, slot uint32) []byte {
+	return binary.LittleEndian.AppendUint16(buffer, uint16(slot))
+}
+
+func readSlot(decoder *wire.Decoder) uint32 {
+	return uint32(decoder.ReadUint8()) | uint32(decoder.ReadUint8())<<8
 }
 
 func appendIntentWrite(buffer []byte, write *nodev1.Intent_Write) []byte {
@@ -45,7 +49,7 @@ func appendIntentWrite(buffer []byte, write *nodev1.Intent_Write) []byte {
 
 // encodeIntent omits the attempt ID, the ID and the time.
 func encodeIntent(intent *nodev1.Intent) []byte {
-	encoded := appendHomeSlot(nil, intent.HomeSlot)
+	encoded := appendSlot(nil, intent.HomeSlot)
 	for _, write := range intent.Writes {
 		encoded = appendIntentWrite(encoded, write)
 	}
@@ -73,7 +77,7 @@ func readIntentWrite(decoder *wire.Decoder, write *nodev1.Intent_Write) {
 }
 
 func (i storedIntent) newWriteDecoder() wire.Decoder {
-	return wire.NewDecoder(i.encoded[homeSlotSize:])
+	return wire.NewDecoder(i.encoded[slotSize:])
 }
 
 func (i storedIntent) decodeIntent(attemptID uint64) *nodev1.Intent {
@@ -84,4 +88,26 @@ func (i storedIntent) decodeIntent(attemptID uint64) *nodev1.Intent {
 		intent.Writes = append(intent.Writes, write)
 	}
 	return intent
+}
+
+// appendDecision omits the attempt ID. A part is its slot, its last slot, and its intent ID.
+func appendDecision(buffer []byte, decision *nodev1.Decision) []byte {
+	buffer = appendSlot(buffer, decision.HomeSlot)
+	for _, part := range decision.Parts {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(appendSlot(buffer, part.Slot), uint64(part.LastSlot)), part.IntentId)
+	}
+	return buffer
+}
+
+// decodeDecision panics like readIntentWrite.
+func decodeDecision(attemptID uint64, encoded []byte) *nodev1.Decision {
+	decoder := wire.NewDecoder(encoded)
+	decision := &nodev1.Decision{AttemptId: attemptID, HomeSlot: readSlot(&decoder)}
+	for decoder.Len() > 0 {
+		decision.Parts = append(decision.Parts, &nodev1.Decision_Part{Slot: readSlot(&decoder), LastSlot: uint32(decoder.ReadUvarint()), IntentId: decoder.ReadUvarint()})
+	}
+	if err := decoder.Err(); err != nil {
+		panic(fmt.Sprintf("decode the decision of attempt %016x: %v", attemptID, err))
+	}
+	return decision
 }
