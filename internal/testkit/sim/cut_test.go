@@ -409,15 +409,15 @@ func TestTakeCut_HoldsWritesForABoundedTimeIfItsCoordinatorStalls(t *testing.T) 
 }
 
 func TestTakeCut_HoldsNoWriteWhileAShardHasNoLeader(t *testing.T) {
-	runIdleCluster(t, newOptions(), func(s *simulation) {
+	runCallScenario(t, func(s *simulation, source callSource) {
 		admin := s.requireObservedClient(func(address string, request any) {
 			if step, isCut := request.(*nodev1.CutRequest); isCut && step.Step != nodev1.CutRequest_STEP_CLAIM {
 				s.reportViolation("the cut has sent %s to %s", step.Step, address)
 			}
 		})
 		survey := admin.TakeSurvey(s.ctx)
-		// Each node answers, and none leads.
-		for _, machine := range s.nodes {
+		// Each node answers. The shards of one copyset lose their leaders, and those of the other keep them.
+		for _, machine := range source.remoteNodes {
 			s.isolateNodes(machine)
 		}
 		time.Sleep(3 * time.Second)
