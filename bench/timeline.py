@@ -4,7 +4,9 @@
 Usage: bench/timeline.py INTERVAL_SECONDS [RUN_ARGUMENTS]
 
 The rates are sums over all nodes. The device is that of TMPDIR, including its other users. It needs Linux.
+BENCH_REPORT names a file for the JSON report, which has every second.
 """
+import contextlib
 import json
 import os
 import statistics
@@ -69,11 +71,10 @@ def sample_until_exit(process: subprocess.Popen[bytes], directory: str, interval
             series[""].append((time.time(), read_machine(directory)))
             if process.poll() is not None:
                 break
-            try:
-                if address:
-                    series.setdefault(address, []).append((time.time(), read_node(address)))
-            except OSError:
-                pass  # The cluster is stopping.
+            # A node that is stopping has no counters, or does not answer.
+            with contextlib.suppress(OSError):
+                if address and "syncs" in (values := read_node(address)):
+                    series.setdefault(address, []).append((time.time(), values))
     return list(series.values())
 
 

@@ -17,13 +17,14 @@ func TestRunScenario_VerifiesAnswersAndRecovers(t *testing.T) {
 	for name, condition := range map[string]string{
 		"partition":   "error_count",
 		"failed-sync": "exits_after_failed_sync",
+		"large-data":  "error_count",
 		"old-disk":    "store_replaced",
 	} {
 		t.Run(name, func(t *testing.T) {
 			var o options
 			require.NoError(t, newFlagSet(&o).Parse([]string{
 				"--binary", devtest.BuildPackage(t, faultnode.MainPackage), "--shards=8", "--rate=300", "--keys=500",
-				"--warmup=100ms", "--baseline=1s", "--duration=2s", "--timeout=30m", "--token-ttl=24h",
+				"--warmup=100ms", "--baseline=1s", "--duration=2s", "--timeout=30m", "--token-ttl=24h", "--node-mib=1",
 			}))
 			o.stepTimeout = devtest.GetTimeout(t)
 			o.cluster.ServerArguments = []string{"--log-segment-size=1MiB"}
