@@ -18,6 +18,8 @@ const (
 	// scanBytesPerMiss is the table size whose scan costs as much CPU as one
 	// lookup of an absent key.
 	scanBytesPerMiss = 8 << 10
+	// missMemoryLength makes a shard count as having misses from about one in so many lookups on.
+	missMemoryLength = 16
 	// filterCacheDivisor gives the key filters their share of Options.CacheSize.
 	filterCacheDivisor = 4
 )
@@ -98,9 +100,26 @@ func (e *Engine) addFilterKey(shard *shard, key []byte) {
 	}
 }
 
+// isKeyLikely reports whether the key of a lookup that has passed checkFilter probably exists. It follows
+// the first miss, because a new leader has no filters, and reads a cold block for each wrong guess.
+func (s *shard) isKeyLikely() bool {
+	return s == nil || s.filter.Load() != nil || s.missMemory.Load() <= 0
+}
+
+// countHit records a lookup that has found its key.
+func (s *shard) countHit() {
+	if s != nil && s.missMemory.Load() > 0 {
+		s.missMemory.Add(-1)
+	}
+}
+
 // countMiss records a lookup that searched the tables in vain.
 func (e *Engine) countMiss(shard *shard) {
-	if shard != nil && shard.missBudget.Add(-1) <= 0 {
+	if shard == nil {
+		return
+	}
+	shard.missMemory.Store(missMemoryLength)
+	if shard.missBudget.Add(-1) <= 0 {
 		select {
 		case e.filterRequests <- shard:
 		default: // The builder is busy, and the next miss asks again.
@@ -125,7 +144,6 @@ func (e *Engine) runFilterBuilder() {
 // considerFilter builds a filter if the misses have paid for it, and sets the
 // number of misses before the next call.
 func (e *Engine) considerFilter(shard *shard) error {
-	shard.hasMisses.Store(true)
 	shard.missBudget.Store(e.tuning.MinMissCount)
 	storedBytes, err := e.estimateMainSize(shard.span)
 	if err != nil {

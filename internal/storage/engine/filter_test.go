@@ -108,3 +108,29 @@ func TestMayContain_KeepsFiltersWithinBudget(t *testing.T) {
 		require.Equal(t, 1000, countPossibleKeys(engine, 0, 1000))
 	})
 }
+
+func TestReader_UsesTheBloomFiltersOfTheLastLevelAfterTheFirstMiss(t *testing.T) {
+	device, span := simdisk.New(1), testSpans[0]
+	options := makeOptions(device, &callbackLog{})
+	options.Tuning.TableSize, options.Tuning.MinMissCount = 1<<20, 1000
+	engine, err := Open(options)
+	require.NoError(t, err)
+	defer engine.Close()
+	require.NoError(t, installModel(engine, span, shardModel{index: 1, records: makeRecords(span, 0, 5000, 0)}))
+	var readCount atomic.Int64
+	device.SetHook(func(operation simdisk.Operation) error {
+		if operation.Kind == simdisk.KindRead {
+			readCount.Add(1)
+		}
+		return nil
+	})
+	reader, err := engine.NewReader()
+	require.NoError(t, err)
+	defer reader.Close()
+	for number := 0; number < 5000; number += 25 {
+		value, err := reader.Get(append(makeKey(span, number), "-absent"...))
+		require.NoError(t, err)
+		require.Nil(t, value)
+	}
+	require.Less(t, readCount.Load(), int64(30))
+}

@@ -124,7 +124,7 @@ func (r *Reader) findRecord(shard *shard, key []byte) ([]byte, error) {
 	} else if isResult {
 		r.engine.resultReadCount.Add(1)
 	}
-	value, err := r.findValue(key, shard == nil || !shard.hasMisses.Load() || shard.filter.Load() != nil)
+	value, err := r.findValue(key, shard.isKeyLikely())
 	if err != nil {
 		return nil, err
 	} else if len(value) == 0 {
@@ -134,6 +134,7 @@ func (r *Reader) findRecord(shard *shard, key []byte) ([]byte, error) {
 		r.engine.countMiss(shard)
 		return nil, nil
 	}
+	shard.countHit()
 	if expiresAt, _ := getExpiry(key, value, &shardtime.Time{}); shard != nil && isDiscardable(key, value, expiresAt) {
 		shard.discardableHitCount.Add(1)
 	}

@@ -29,8 +29,8 @@ type shard struct {
 	// missCount, which only that function uses, sums them since the last scan.
 	missBudget atomic.Int64
 	missCount  int64
-	// hasMisses is set by the first considerFilter.
-	hasMisses atomic.Bool
+	// missMemory is the number of successful lookups after which the last failed one is forgotten: see isKeyLikely.
+	missMemory atomic.Int32
 	// flushedTime is nil, or a time at which only records have expired that also have
 	// at the time in the state key.
 	flushedTime atomic.Pointer[shardtime.Time]
