@@ -12,12 +12,19 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
+// blockingCompactionCount exceeds the number of compactions that may run at once.
+const blockingCompactionCount = 100
+
 // flushAt flushes records at the time of state, and then until level 0 has been compacted.
 func (f *mergerFixture) flushAt(state *nodev1.AppliedState, records map[string]string) {
 	for range 6 {
 		f.model.index++
 		state.Index = f.model.index
+		// After a rewind the flushed time is unknown until Flush returns, and a compaction that starts earlier discards less.
+		f.engine.scheduler.runningCount.Add(blockingCompactionCount)
 		require.NoError(f, f.engine.Flush(f.Context(), []FlushRequest{{testSpans[0], makeTable(records), state.CloneVT()}}))
+		f.engine.scheduler.runningCount.Add(-blockingCompactionCount)
+		f.engine.scheduler.notify()
 		synctest.Wait()
 		records = nil
 	}
