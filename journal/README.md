@@ -98,8 +98,8 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | storage | [Log store: the write path](log-write-path.md) | current |
 | storage | [The record cache](record-cache.md) | current |
 | storage | [Records that expire, stored apart](runs.md) | current |
-| storage | [The steady state on real processes](steady-clusters.md) | current |
 | storage | [Scans over hash-table memtables](scans.md) | current |
+| storage | [The steady state on real processes](steady-clusters.md) | current |
 | storage | [The zero fill of a growing log](zero-fill.md) | current |
 | testing | [Consensus as a package of its own, with a simulator](consensus-simulator.md) | current |
 | testing | [A gate that gives the same answer every time](deterministic-gate.md) | current |
