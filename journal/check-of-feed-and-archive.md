@@ -55,6 +55,13 @@ A third of the nodes' CPU is then `ReadRanges`, which decodes a shard's whole ta
 [The layout](archive-layout.md) had rejected a block per shard for its number of requests. But `init` and `restore` give a node consecutive shards, so blocks of consecutive shards need one request for the header and one for
 the node's range. Blocks end by size, so a quiet cluster still has one age header a second. A placement with `--random-placement` still reads nearly all blocks.
 
+| 4 million writes, 400 MiB, into eight nodes | One body | Blocks |
+|---|---|---|
+| Writes per core-second of a node | 830,000 | 1,950,000-3,060,000 |
+| MiB that a node reads, with its share of the verification and its scratch file | 551 | 223-228 |
+
+One goroutine compressed a segment, so an archive that was behind by 3 million writes caught up at 516,000 to 566,000 writes/s. With four blocks at a time, that is 1,100,000 to 1,230,000.
+
 ## The second guard of a prune
 
 `checkNewestManifest` now has a test. It is a check before a write, so one schedule remains: the predecessor's delayed manifest and a prune of the one before it both fall between the two. `backup --check` would report that.

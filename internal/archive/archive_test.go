@@ -37,7 +37,7 @@ func TestSegment_IsReadOnlyWithOneOfItsPrivateKeys(t *testing.T) {
 	directory, secret := t.TempDir(), []byte("card-7Hq2Zx9Lw4Pk1Vb8")
 	writer, manifest := openArchive(t, directory, Keys{Recipients: recipients[:2]}), &Manifest{ArchiveID: 7, IsEncrypted: true}
 	body := &nodev1.SegmentBody{Shards: []*nodev1.SegmentBody_Shard{{Batch: &nodev1.EntryBatch{Entries: secret}}}}
-	data, err := writer.EncodeSegment(Segment{Header: &nodev1.SegmentHeader{ArchiveId: 7, Sequence: 1}, Body: body})
+	data, err := writer.EncodeSegment(t.Context(), Segment{Header: &nodev1.SegmentHeader{ArchiveId: 7, Sequence: 1}, Body: body})
 	require.NoError(t, err)
 	require.False(t, bytes.Contains(data, secret))
 	require.NoError(t, writer.CreateSegment(t.Context(), 1, data))
@@ -85,7 +85,7 @@ func TestReadSegment_ReadsOnlyTheBlocksOfItsShardsAndReportsTheirDamage(t *testi
 		_, _ = random.Read(batch.Entries)
 		expected.Body.Shards = append(expected.Body.Shards, &nodev1.SegmentBody_Shard{ShardId: 2 * (index + 1), Batch: batch})
 	}
-	data, err := opened.EncodeSegment(expected)
+	data, err := opened.EncodeSegment(t.Context(), expected)
 	require.NoError(t, err)
 	require.NoError(t, opened.CreateSegment(t.Context(), 1, data))
 	store := &countingStore{Store: opened.store}

@@ -61,8 +61,8 @@ func (k Keys) parseKeys() (parsed parsedKeys, _ error) {
 	return parsed, nil
 }
 
-func newCompressor(output io.Writer) (*zstd.Encoder, error) {
-	return zstd.NewWriter(output, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1), zstd.WithWindowSize(windowSize))
+func newCompressor(output io.Writer, concurrency int) (*zstd.Encoder, error) {
+	return zstd.NewWriter(output, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(concurrency), zstd.WithWindowSize(windowSize))
 }
 
 // encryptStream encrypts what write produces, if there are recipients.
@@ -83,7 +83,7 @@ func (a *Archive) encryptStream(output io.Writer, write func(io.Writer) error) e
 // encodeStream compresses what write produces, and encrypts it if there are recipients.
 func (a *Archive) encodeStream(output io.Writer, write func(io.Writer) error) error {
 	return a.encryptStream(output, func(output io.Writer) error {
-		compressor, err := newCompressor(output)
+		compressor, err := newCompressor(output, 1)
 		if err == nil {
 			err = write(compressor)
 		}

@@ -23,6 +23,8 @@ const (
 	SegmentSize, maxSegmentSize = 32 << 20, 1 << 30
 	// A block ends with the shard that brings its entries to segmentBlockSize.
 	segmentBlockSize = 512 << 10
+	// maxEncoderCount blocks are compressed at a time.
+	maxEncoderCount = 4
 	// firstReadSize bytes have the header of about 3,000 shards.
 	firstReadSize = 64 << 10
 	// prefetchCount segments are read and decoded at a time.
@@ -42,38 +44,47 @@ type Segment struct {
 
 // EncodeSegment returns the size of the header, the header in an envelope, and the blocks. It sets the header's Blocks.
 // A block has consecutive shards, as a node of a new cluster does. So such a node reads only about its share of the log.
-func (a *Archive) EncodeSegment(segment Segment) ([]byte, error) {
-	compressor, err := newCompressor(nil)
-	if err != nil {
-		return nil, err
-	}
-	var blocks bytes.Buffer
-	var compressed []byte
-	segment.Header.Blocks = nil
+func (a *Archive) EncodeSegment(ctx context.Context, segment Segment) ([]byte, error) {
+	var bodies []*nodev1.SegmentBody
 	for shards := segment.Body.Shards; len(shards) > 0; {
-		body, offset := &nodev1.SegmentBody{}, blocks.Len()
+		body := &nodev1.SegmentBody{}
 		for size := 0; len(shards) > 0 && size < segmentBlockSize; shards = shards[1:] {
 			body.Shards, size = append(body.Shards, shards[0]), size+shards[0].SizeVT()
 		}
-		encoded, err := body.MarshalVT()
-		if err != nil {
-			return nil, err
-		}
-		compressed = compressor.EncodeAll(encoded, compressed[:0])
-		if err := a.encryptStream(&blocks, func(output io.Writer) error {
-			_, err := output.Write(compressed)
-			return err
-		}); err != nil {
-			return nil, err
-		}
-		sum := sha256.Sum256(blocks.Bytes()[offset:])
-		segment.Header.Blocks = append(segment.Header.Blocks, &nodev1.SegmentBlock{
-			LastShardId: body.Shards[len(body.Shards)-1].ShardId, SizeBytes: uint64(blocks.Len() - offset), Sha256: sum[:],
-		})
+		bodies = append(bodies, body)
+	}
+	concurrency := min(max(len(bodies), 1), maxEncoderCount)
+	compressor, err := newCompressor(nil, concurrency)
+	if err != nil {
+		return nil, err
+	}
+	blocks := make([][]byte, len(bodies))
+	segment.Header.Blocks = make([]*nodev1.SegmentBlock, len(bodies))
+	err = runConcurrently(ctx, len(bodies), concurrency, func(_ context.Context, index int) (err error) {
+		blocks[index], err = a.encodeBlock(compressor, bodies[index])
+		shards, sum := bodies[index].Shards, sha256.Sum256(blocks[index])
+		segment.Header.Blocks[index] = &nodev1.SegmentBlock{LastShardId: shards[len(shards)-1].ShardId, SizeBytes: uint64(len(blocks[index])), Sha256: sum[:]}
+		return err
+	})
+	if err != nil {
+		return nil, err
 	}
 	header, err := segment.Header.MarshalVT()
 	header = disk.EncodeFile(FirstFormatVersion, s2.Encode(nil, header))
-	return slices.Concat(binary.LittleEndian.AppendUint32(nil, uint32(len(header))), header, blocks.Bytes()), err
+	return slices.Concat(append([][]byte{binary.LittleEndian.AppendUint32(nil, uint32(len(header))), header}, blocks...)...), err
+}
+
+func (a *Archive) encodeBlock(compressor *zstd.Encoder, body *nodev1.SegmentBody) ([]byte, error) {
+	encoded, err := body.MarshalVT()
+	if err != nil {
+		return nil, err
+	}
+	var block bytes.Buffer
+	err = a.encryptStream(&block, func(output io.Writer) error {
+		_, err := output.Write(compressor.EncodeAll(encoded, nil))
+		return err
+	})
+	return block.Bytes(), err
 }
 
 // CreateSegment stores the result of EncodeSegment. It is idempotent, and returns ErrConflict if another segment has the number.

@@ -139,7 +139,7 @@ func (a *archiver) beginLog(ctx context.Context) error {
 }
 
 func (a *archiver) createSegment(ctx context.Context, segment archive.Segment) error {
-	data, err := a.archive.EncodeSegment(segment)
+	data, err := a.archive.EncodeSegment(ctx, segment)
 	if err != nil {
 		return err
 	}
