@@ -106,7 +106,11 @@ func (s *State) findFlushed(task *Task, index int, scratch *Scratch) (encoded []
 			return extended[start:], hasValue || task.needsOnlyVersion(index, extended[start:])
 		}
 	}
-	return nil, scratch.MayContain != nil && !scratch.MayContain(scratch.key)
+	if isKnown = scratch.MayContain != nil && !scratch.MayContain(scratch.key); isKnown && task.Transaction != nil {
+		// The evaluation after the votes needs no filter, unless a flush has ended the generation.
+		task.lookups[index].status, task.lookups[index].hasValue = lookupFetched, true
+	}
+	return nil, isKnown
 }
 
 // resolveRecords fills scratch.records from the overlay, the memtables, the task's

@@ -17,7 +17,7 @@ import (
 const (
 	// After it has sent n frames, a worker without CPU time to spare sends none for n times frameInterval.
 	// That bounds their share of its time, because a frame costs several times what a call in it does.
-	frameInterval = 100 * time.Microsecond
+	frameInterval = 50 * time.Microsecond
 	// lazyCallDelay is how long a commit or its response, for which no client waits, waits for a frame with other calls.
 	lazyCallDelay = 3 * time.Millisecond
 	// A connection with unanswered calls is pinged after pingTicks without input, and closed after
@@ -219,19 +219,20 @@ func (w *worker) flushChannels() (timeout time.Duration) {
 	set, isPaced := &w.calls.channels, !w.IsLightlyLoaded()
 	timeout, pausedUntil := math.MaxInt64, set.pausedUntil
 	set.unsent = slices.DeleteFunc(set.unsent, func(channel *callChannel) bool {
-		if delay := max(channel.dueAt, pausedUntil) - w.cycleTime; len(channel.frame) > 0 && isPaced && delay > 0 {
+		switch delay := max(channel.dueAt, pausedUntil) - w.cycleTime; {
+		case len(channel.frame) == 0:
+		case channel.connection == nil || !isPaced:
+			w.sendChannel(channel)
+		case delay > 0:
 			timeout = min(timeout, delay)
 			return false
-		} else if len(channel.frame) > 0 {
+		default:
 			w.sendChannel(channel)
 			set.pausedUntil = max(set.pausedUntil, w.cycleTime) + frameInterval
 		}
 		channel.isListed = false
 		return true
 	})
-	if !isPaced {
-		set.pausedUntil = 0
-	}
 	return timeout
 }
 

@@ -86,7 +86,7 @@ func (s *store) applyPlacement(hosted *hostedReplica) {
 	if hosted.GetShard() != keyspace.MetadataShard {
 		hosted.SetReplicaCount(topology.GetEffectiveReplicaCount(hosted.GetShard()))
 	}
-	hosted.SetPreferredNode(placement.NodeIds[0], placement.IsConcentrated)
+	hosted.SetPreferredNode(placement.NodeIds[0], placement.IsConcentrated && !placement.IsLeaderPinned)
 }
 
 // isRevoked reports whether a replica must stay inactive and answer no message. A recovery can still read it.

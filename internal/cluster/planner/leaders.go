@@ -91,7 +91,8 @@ func (p *Planner) trackFittingCopysets(now time.Time) {
 	for index := range p.copysets {
 		state := &p.copysets[index]
 		isBusy := slices.ContainsFunc(state.NodeIDs, func(id uint32) bool { return p.nodes[id].isServing() && p.nodes[id].load.utilization > busyUtilization })
-		if state.IsConcentrated || (isAnySaturated || isBusy || !p.fitsOneNode(state.NodeIDs)) && !p.isBoundByCalls(state.NodeIDs) {
+		if state.IsConcentrated || (isAnySaturated || isBusy || !p.fitsOneNode(state.NodeIDs)) &&
+			!p.isBoundByCalls(state.NodeIDs, (*nodeLoad).isMachineShared) {
 			state.fitsSince = time.Time{}
 		} else if state.fitsSince.IsZero() {
 			state.fitsSince = now
@@ -101,11 +102,11 @@ func (p *Planner) trackFittingCopysets(now time.Time) {
 
 // isBoundByCalls reports whether a copyset serves many calls, on machines that it shares. Calls are batched per pair of
 // leaders, so five times the leaders cost such a host more CPU than it has, and every further node then saturates.
-func (p *Planner) isBoundByCalls(nodeIDs []uint32) bool {
+func (p *Planner) isBoundByCalls(nodeIDs []uint32, isShared func(*nodeLoad) bool) bool {
 	var callRate, requestRate float64
 	for _, id := range nodeIDs {
 		if node := p.nodes[id]; node.isServing() {
-			if !node.load.isMachineShared() {
+			if !isShared(&node.load) {
 				return false
 			}
 			callRate, requestRate = callRate+node.load.callRate, requestRate+node.load.requestRate
@@ -153,7 +154,7 @@ func (p *Planner) proposeArrangements(now time.Time) (changed []placement.Copyse
 		next.IsConcentrated = state.IsConcentrated || state.isConcentrationDue(now)
 		for _, id := range state.NodeIDs {
 			if node := p.nodes[id]; state.IsConcentrated && node.isServing() && node.load.isSaturated() &&
-				p.leadsAnyShard(id, state.ShardIDs) && p.hasSpareMachine(state.NodeIDs, id) && !p.isBoundByCalls(state.NodeIDs) {
+				p.leadsAnyShard(id, state.ShardIDs) && p.hasSpareMachine(state.NodeIDs, id) && !p.isBoundByCalls(state.NodeIDs, (*nodeLoad).mayShareMachine) {
 				if next.IsConcentrated = false; !node.load.counters.IsReadBound {
 					newRates[id] = node.load.getCapacity()
 				}

@@ -249,3 +249,19 @@ func TestPlanner_ConcentratesALoadOfCallsOnlyOnSharedMachines(t *testing.T) {
 		require.Equal(t, expectedCount, m.countLeaders(), "the nodes use %v of machines that are 0.7 busy", ownUtilization)
 	}
 }
+
+func TestPlanner_SpreadsNoLoadOfCallsForASampleThatIncludesAnIdleTime(t *testing.T) {
+	for ownUtilization, expectedCount := range map[float64]int{0.1: 1, 0.7: 5} {
+		m, planner := newLoadedModel(t, 5)
+		for _, node := range m.nodes {
+			node.load = node.load.CloneVT()
+			node.load.ElapsedNs += uint64(3 * time.Second)
+		}
+		load := saturatingLoad
+		load.cores, load.callRate = ownUtilization, load.requestRate/2
+		m.runUnderLoad(planner, time.Second, applyToAll(load))
+		require.Equal(t, 1, m.countLeaders())
+		m.runUnderLoad(planner, time.Second, applyToAll(load))
+		require.Equal(t, expectedCount, m.countLeaders(), "the nodes use %v of machines that are 0.7 busy", ownUtilization)
+	}
+}

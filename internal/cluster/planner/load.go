@@ -12,6 +12,8 @@ type nodeLoad struct {
 	// counters end the sample, and begin the next one.
 	counters  *nodev1.Load
 	hasSample bool
+	// isRegular is false if the sample is too short for the machine's counters, or may include an idle time before the load.
+	isRegular bool
 	// utilization is that of the busiest resource, from 0 to about 1.
 	utilization, requestRate float64
 	readerUtilization        float64
@@ -26,6 +28,12 @@ func (l *nodeLoad) isSaturated() bool { return l.counters.GetSaturationRate() > 
 
 func (l *nodeLoad) isMachineShared() bool {
 	return l.machineUtilization-l.coreUtilization > minForeignUtilization
+}
+
+func (l *nodeLoad) mayShareMachine() bool { return !l.isRegular || l.isMachineShared() }
+
+func (l *nodeLoad) isBusyWithCalls() bool {
+	return l.utilization > fittingUtilization && l.callRate > minCallShare*l.requestRate
 }
 
 // hasSpareCPU reports whether the node's machine can bear the cost of spreading a leader with clientSocketCount connections.
@@ -66,6 +74,7 @@ func (l *nodeLoad) observeCounters(counters *nodev1.Load) {
 		*l = nodeLoad{counters: counters}
 	case elapsed >= minSampleTime || elapsed > 0 && previous.SaturationRate == 0 && counters.SaturationRate > 0:
 		l.counters, l.hasSample, l.machineUtilization = counters, true, float64(machineBusyNs)/float64(elapsed)
+		l.isRegular = elapsed >= minSampleTime && elapsed <= 2*LoadPollInterval
 		l.utilization, l.requestRate = float64(busyNs)/float64(elapsed), float64(requestCount)/elapsed.Seconds()
 		l.coreUtilization, l.callRate = float64(coreBusyNs)/float64(elapsed), float64(callCount)/elapsed.Seconds()
 		l.readerUtilization = float64(readerBusyNs) / float64(elapsed)
@@ -79,9 +88,9 @@ func (l *nodeLoad) observeCounters(counters *nodev1.Load) {
 // observeLoad records the load in the node's latest status.
 func (p *Planner) observeLoad(node *nodeState) {
 	node.shardRates.observeStatus(node.full.Status)
-	wasSaturated := node.load.isSaturated()
-	if node.load.observeCounters(node.status.GetLoad()); node.load.isSaturated() && !wasSaturated {
-		// Only a poll with replicas shows which shards the node leads.
+	wasSaturated, wasBusy := node.load.isSaturated(), node.load.isBusyWithCalls()
+	if node.load.observeCounters(node.status.GetLoad()); node.load.isSaturated() && !wasSaturated || node.load.isBusyWithCalls() && !wasBusy {
+		// Only a poll with replicas shows which shards the node leads, and their rates.
 		p.RequestFullPoll()
 	}
 }

@@ -81,7 +81,7 @@ func (p *Planner) updateIsolation(shards []*nodev1.Placement, state *copysetStat
 		return false
 	}
 	leaderID := shards[state.ShardIDs[sharedIndex]].NodeIds[0]
-	if isolatedIndex < 0 && (p.nodes[leaderID].load.utilization <= fittingUtilization || !p.isBoundByCalls(state.NodeIDs)) {
+	if isolatedIndex < 0 && (!p.nodes[leaderID].load.isBusyWithCalls() || !p.isBoundByCalls(state.NodeIDs, (*nodeLoad).isMachineShared)) {
 		return false
 	}
 	rates, totalRate := p.sumShardRates(), 0.0
