@@ -18,6 +18,8 @@ const (
 	// After it has sent n frames, a worker without CPU time to spare sends none for n times frameInterval.
 	// That bounds their share of its time, because a frame costs several times what a call in it does.
 	frameInterval = 50 * time.Microsecond
+	// backlogFrameInterval applies while tasks wait for the worker, whose time is then worth more than their latency.
+	backlogFrameInterval = 4 * frameInterval
 	// lazyCallDelay is how long a commit or its response, for which no client waits, waits for a frame with other calls.
 	lazyCallDelay = 3 * time.Millisecond
 	// A connection with unanswered calls is pinged after pingTicks without input, and closed after
@@ -217,7 +219,10 @@ func (w *worker) sendChannel(channel *callChannel) {
 // flushChannels sends the frames that are due, and returns the time until the next one is.
 func (w *worker) flushChannels() (timeout time.Duration) {
 	set, isPaced := &w.calls.channels, !w.IsLightlyLoaded()
-	timeout, pausedUntil := math.MaxInt64, set.pausedUntil
+	timeout, pausedUntil, interval := math.MaxInt64, set.pausedUntil, frameInterval
+	if len(w.runnable) > 0 {
+		interval = backlogFrameInterval
+	}
 	set.unsent = slices.DeleteFunc(set.unsent, func(channel *callChannel) bool {
 		switch delay := max(channel.dueAt, pausedUntil) - w.cycleTime; {
 		case len(channel.frame) == 0:
@@ -228,7 +233,7 @@ func (w *worker) flushChannels() (timeout time.Duration) {
 			return false
 		default:
 			w.sendChannel(channel)
-			set.pausedUntil = max(set.pausedUntil, w.cycleTime) + frameInterval
+			set.pausedUntil = max(set.pausedUntil, w.cycleTime) + interval
 		}
 		channel.isListed = false
 		return true

@@ -33,6 +33,8 @@ type directTable struct {
 	// The budgets bound calls. freeIndexes is a stack, so the elements in use stay in the CPU cache.
 	calls       []directCall
 	freeIndexes []uint32
+	// commitResponse is the memory of each response to a commit.
+	commitResponse onelogv1.Response
 }
 
 // isLazyStep reports whether no client waits for a step.
@@ -80,7 +82,12 @@ func (w *worker) handleDirectResponse(channel *callChannel, id uint64, encoded [
 	if int(index) >= len(t.calls) || t.calls[index].channel != channel || t.calls[index].getID(index) != id {
 		return
 	}
-	pending, response := t.takeCall(index), new(onelogv1.Response)
+	pending, response := t.takeCall(index), &t.commitResponse
+	if pending.call.Request.Step.Type == request.Commit {
+		*response = onelogv1.Response{}
+	} else {
+		response = new(onelogv1.Response)
+	}
 	// The copy keeps no frame alive.
 	if err := response.UnmarshalVT(encoded); err != nil {
 		response = newUnknownResponse(pending.call.Request, request.NewRefusalError(request.ReasonConnectionFailed, "decode the response: "+err.Error()))

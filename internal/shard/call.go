@@ -25,8 +25,10 @@ type Call struct {
 	// Request must not change until the response. Results beyond its MaxResultSize, or beyond
 	// request.SmallResultSize if that is more, are refused with ERROR_CODE_RESULT_LIMIT.
 	Request *onelogv1.Request
-	// Timeout ends the attempts to reach a leader. A write that one has proposed on this node is still awaited.
-	Timeout    time.Duration
+	// Timeout ends the attempts to reach a leader, and starts again once if a direct one fails.
+	// A write that one has proposed on this node is still awaited.
+	Timeout time.Duration
+	// OnResponse must not keep the response to a commit.
 	OnResponse func(*onelogv1.Response)
 
 	leadership *leadership
