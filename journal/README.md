@@ -110,6 +110,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | time | [Each node stores cluster time](stored-cluster-time.md) | current |
 | time | [Time under wrong clocks](time.md) | current |
 | time | [Every TTL starts at the latest clock](ttl-starts-at-latest-clock.md) | current |
+| transactions | [Steps travel in batches between workers, and a hot shard gets a leader of its own](direct-calls.md) | current |
 | transactions | [A transaction waits for its busy key before it holds another](reservations-of-busy-keys.md) | current |
 | transactions | [The home commits last, and only increments without a result share a counter](transactions-across-shards.md) | current |
 | upgrade | [A rolling upgrade starts only from the previous release](one-upgrade-path.md) | current |
