@@ -77,6 +77,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | performance | [Driving the peers](peer-benchmarks.md) | current |
 | performance | [The services workload](services-workload.md) | current |
 | performance | [A disk that is slow for all nodes moves no leader](slow-shared-disk.md) | current |
+| performance | [A node has more processors than event loops](spare-processors.md) | current |
 | recovery | [Recovery from a lost majority](recover.md) | current |
 | recovery | [`recover` no longer declares a silent node lost](smaller-recover.md) | current |
 | recovery | [`on_expiry` and presumed abort wait while the data may be incomplete](suspended-expiry.md) | current |
@@ -130,6 +131,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | performance | [2,000 clients](many-clients.md) | current |
 | performance | [OneLog against Dragonboat and etcd](peer-comparison.md) | current |
 | performance | [Scale and zone loss on separate machines](separate-machines.md) | current |
+| performance | [What bounds `services` on one host before its disk does](services-on-one-host.md) | current |
 | performance | [Why the p99 rises after the first minutes](table-writes.md) | current |
 | performance | [Spikes of 50 to 95 ms](tail-spikes.md) | current |
 | performance | [Where the write path's CPU goes](write-path-cpu.md) | current |

@@ -50,4 +50,6 @@ A log of 64 MiB per node would stay within the 8.5 GB, but the flushes alone are
 
 A and B did not suffice, because the first node at its limit sets the rate. Its followers then recover, and it looks like the only slow one.
 
+One run of `services` on 45 nodes then had no transfer and no election, and 72,000 to 80,000 writes/s while the disk was slow and 5 cores were stolen. Its p99 was still 6.5 s, because a client repeats a throttled write until its deadline.
+
 The price of C is that a leader whose table volume alone is slow, but works, keeps its shards. A slow log or slow reads still [make a node yield](slow-nodes.md).

@@ -9,8 +9,9 @@ import (
 // defaults assume a whole machine. Together the nodes get about a third of the
 // memory and at most 36 GiB, which leaves the rest to the page cache and the load generator.
 func getSizingArguments(nodeCount, hostCPUCount int, hostMemoryBytes uint64) []string {
-	// A node gets more threads than its share, so that a flush does not hold up its worker.
-	cpuCount, workerCount := min(hostCPUCount, 8), min(max(hostCPUCount/nodeCount/2, 1), 4)
+	// A node gets more threads than its share, so that a flush holds up none of the event loops, of which a worker has three.
+	workerCount := min(max(hostCPUCount/nodeCount/2, 1), 4)
+	cpuCount := min(hostCPUCount, 3*workerCount+5)
 	memoryMiB := min(max(min(int(hostMemoryBytes>>20)/3, 36<<10)/nodeCount/100*100, 300), 3600)
 	return []string{
 		"--cpus", strconv.Itoa(cpuCount),

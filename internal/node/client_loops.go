@@ -2,10 +2,10 @@ package node
 
 import (
 	"cmp"
-	"runtime"
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/eventloop"
+	"github.com/dorellpay/onelog/internal/priority"
 	"github.com/dorellpay/onelog/internal/request"
 )
 
@@ -20,7 +20,7 @@ const (
 func (s *store) startClientLoops() {
 	// With many clients the sockets cost more than the shards do, so the loops get the processors that the workers leave.
 	workerCount := len(s.workers)
-	for range min(max(runtime.GOMAXPROCS(0)-workerCount, workerCount), maxLoopsPerWorker*workerCount) {
+	for range min(max(priority.GetCoreCount()-workerCount, workerCount), maxLoopsPerWorker*workerCount) {
 		loop := eventloop.New()
 		s.transport.WatchLoop(loop)
 		s.clientLoops, s.stopClientLoops = append(s.clientLoops, loop), append(s.stopClientLoops, loop.Start())

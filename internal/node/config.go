@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/network"
+	"github.com/dorellpay/onelog/internal/priority"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/engine"
@@ -115,7 +115,7 @@ func (c *Config) resolveDefaults() error {
 	c.LogSegmentSize = cmp.Or(c.LogSegmentSize, max(min(DefaultLogSegmentSize, c.LogReplayBudget/8), minimumSize))
 	c.SnapshotRate = cmp.Or(c.SnapshotRate, DefaultSnapshotRate)
 	c.PurgeInterval = cmp.Or(c.PurgeInterval, DefaultPurgeInterval)
-	c.WorkerCount = cmp.Or(c.WorkerCount, min(max(runtime.GOMAXPROCS(0)/2, 1), 8))
+	c.WorkerCount = cmp.Or(c.WorkerCount, min(max(priority.GetCoreCount()/2, 1), 8))
 
 	for _, setting := range []struct {
 		name  string

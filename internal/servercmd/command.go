@@ -3,7 +3,6 @@
 package servercmd
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -11,7 +10,6 @@ import (
 	"os"
 	"runtime"
 	"runtime/debug"
-	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/pbnjay/memory"
@@ -26,16 +24,13 @@ import (
 	"github.com/dorellpay/onelog/internal/network"
 	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/node/datadir"
+	"github.com/dorellpay/onelog/internal/priority"
 	"github.com/dorellpay/onelog/internal/server/security"
 	"github.com/dorellpay/onelog/internal/settings"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/marker"
 	"github.com/dorellpay/onelog/internal/storage/objectstore"
 )
-
-// minProcessorCount lets the kernel interrupt background work. With one processor of the runtime,
-// each step of a commit would wait for up to 20 ms of a flush. See journal/credits.md.
-const minProcessorCount = 2
 
 // gcPercent lets the heap grow to five times its live size, until the memory
 // budget limits it. With the collector off instead, an idle node would fill its
@@ -162,7 +157,7 @@ func (o *serverOptions) completeConfig() (err error) {
 		return err
 	}
 	config.Node.Network, config.Node.Clock = network.TCP{}, clock.System{}
-	config.Node.GetCoreBusyTime, config.Node.GetMachineBusyTime = func() time.Duration { return getCoreBusyTime(o.cpuCount) }, getMachineBusyTime
+	config.Node.GetCoreBusyTime, config.Node.GetMachineBusyTime = getCoreBusyTime, getMachineBusyTime
 	config.OpenFileLimit = getOpenFileLimit()
 	if config.Node.Marker, err = marker.Map(markerDirectory, config.Node.PeerListenAddress); err != nil {
 		config.Node.Logger.Warn("no marker in shared memory: after each start, replicas must compare their logs with other voters", "error", err)
@@ -187,11 +182,7 @@ func requireLoopback(addresses ...string) error {
 }
 
 func (o *serverOptions) configureRuntime() {
-	if o.cpuCount > 0 || runtime.GOMAXPROCS(0) < minProcessorCount {
-		o.cpuCount = cmp.Or(o.cpuCount, 1)
-		runtime.GOMAXPROCS(max(o.cpuCount, minProcessorCount))
-	}
-	o.cpuCount = cmp.Or(o.cpuCount, runtime.GOMAXPROCS(0))
+	priority.SetCoreCount(o.cpuCount)
 	runtime.MemProfileRate = heapSampleBytes
 	// The limit is soft, so 1/64 of the budget is left for the heap to exceed it.
 	budget := o.config.Node.MemoryBudget

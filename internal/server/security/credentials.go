@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"net"
 	"os"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,6 +18,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/dorellpay/onelog/internal/network"
+	"github.com/dorellpay/onelog/internal/priority"
 )
 
 const reloadInterval = time.Second
@@ -215,7 +215,7 @@ func (c *NodeCredentials) GetCertificate() *x509.Certificate {
 // unrevoked certificate of the CA. The server then checks roles per request.
 // It bounds the rate of handshakes, and resumes sessions until the files change.
 func (c *NodeCredentials) NewServerConfig() *tls.Config {
-	handshakes := rate.NewLimiter(rate.Limit(handshakesPerCore*runtime.GOMAXPROCS(0)), handshakeBurst)
+	handshakes := rate.NewLimiter(rate.Limit(handshakesPerCore*priority.GetCoreCount()), handshakeBurst)
 	return &tls.Config{GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		if err := handshakes.Wait(hello.Context()); err != nil {
 			return nil, err

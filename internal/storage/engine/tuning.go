@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"runtime"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/priority"
 )
 
 const (
@@ -83,7 +83,7 @@ func GetDefaultTuning() Tuning {
 }
 
 func (e *Engine) makePebbleOptions() *pebble.Options {
-	maxCompactionCount := min(max(runtime.GOMAXPROCS(0)/2, 1), 4)
+	maxCompactionCount := min(max(priority.GetCoreCount()/2, 1), 4)
 	options := &pebble.Options{
 		FS:                 e.fs,
 		FormatMajorVersion: pebbleFormat,
