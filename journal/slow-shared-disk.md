@@ -47,9 +47,10 @@ A log of 64 MiB per node would stay within the 8.5 GB, but the flushes alone are
 | A and B | 0, but some in 12 of 16 other schedules | 1,602 | 33 |
 | A, B, and 9 s instead of 3 after the majority was throttled too | Some in 17 of 40 schedules | | |
 | **A, B and C: each finished flush restarts the 3 s, unless the shard is over its own limit** | 0 in 40 schedules | | |
+| **With D: above 85% of its limit, a worker writes three tables at a time** | 0 in 12 schedules | 2,107-2,654, against 1,446-1,559 | 2-37, against 50-72 |
 
 A and B did not suffice, because the first node at its limit sets the rate. Its followers then recover, and it looks like the only slow one.
 
-One run of `services` on 45 nodes then had no transfer and no election, and 72,000 to 80,000 writes/s while the disk was slow and 5 cores were stolen. Its p99 was still 6.5 s, because a client repeats a throttled write until its deadline.
+With A, B and C, one run of `services` on 45 nodes had no transfer and no election, and 72,000 to 80,000 writes/s while the disk was slow and 5 cores were stolen. Its p99 was still 6.5 s, because a client repeats a throttled write until its deadline.
 
 The price of C is that a leader whose table volume alone is slow, but works, keeps its shards. A slow log or slow reads still [make a node yield](slow-nodes.md).

@@ -14,6 +14,8 @@ const (
 	maxDelayedPhaseCount = 4
 	// maxFlushCount bounds the shards of one ingestion.
 	maxFlushCount = 32
+	// behindPercent of a worker's limit is about halfway from the trigger of its flushes to its throttling.
+	behindPercent = 85
 	// flushRetryMs follows a flush that failed.
 	flushRetryMs = 500
 	// maxMemtableSize bounds the time to sort or copy one memtable.
@@ -212,8 +214,9 @@ func (w *worker) startFlush(pinning []uint32) {
 	f.running = true
 	// An entry can be applied before the local log has it. The tables must not get ahead of the log.
 	ticket := w.submitBatch()
+	isBehind := f.total.exceedsPercent(f.totalLimit, behindPercent) || w.isLogThrottled()
 	s.startJob(func() {
-		w.writeTables(ticket, flushes)
+		w.writeTables(ticket, flushes, isBehind)
 		w.post(w.endFlushJob)
 	})
 }

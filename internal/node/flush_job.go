@@ -36,14 +36,19 @@ type shardFlush struct {
 }
 
 // writeTables returns once each flush has ended or is overdue.
-func (w *worker) writeTables(ticket uint64, flushes []*shardFlush) {
+func (w *worker) writeTables(ticket uint64, flushes []*shardFlush, isBehind bool) {
 	if err := w.store.log.WaitDurable(w.store.ctx, ticket); err != nil {
 		w.reportFlushes(err, flushes...)
 		return
 	}
 	var group errgroup.Group
 	group.SetLimit(maxParallelFlushCount)
-	for batch := range slices.Chunk(flushes, maxFlushCount) {
+	batchSize := maxFlushCount
+	if isBehind {
+		// One table at a time is bound by the latency of its syncs, and gets little of a disk that the log keeps busy.
+		batchSize = min(batchSize, (len(flushes)+maxParallelFlushCount-1)/maxParallelFlushCount)
+	}
+	for batch := range slices.Chunk(flushes, batchSize) {
 		group.Go(func() error {
 			w.writeBatch(batch)
 			return nil
