@@ -54,3 +54,8 @@ One profile of that copyset at a p50 of 10 ms, in µs per write.
 
 Three items of that profile were removed, and not timed alone: 0.8 µs for the followers' reads of `/proc/stat`, 0.9 for a log maintainer that woke at every 256 KiB of a fill that wrote nothing, and 0.15 for one copy of the log's records.
 The leader's worker also did a sixth of the work for client sockets instead of a twenty-fifth, presumably because connections that arrived together all passed its limit of 16. They are now attached one at a time.
+
+| Further change | By itself, in a microbenchmark | Calculated, per write |
+|---|---|---|
+| A radix pass before the comparisons that sort a memtable | 186-203 → 120-134 ns per key | 0.7 µs |
+| `protowire.ConsumeVarint` for a record's header | 31-38 → 26-28 ns | 0.2 µs |

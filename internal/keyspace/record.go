@@ -48,14 +48,14 @@ func DecodeRecord(data []byte) (Record, error) {
 	if len(data) == 0 {
 		return Record{}, nil
 	}
-	expiresAt, expirySize := binary.Uvarint(data)
-	version, versionSize := binary.Uvarint(data[max(expirySize, 0):])
+	expiresAt, expirySize := protowire.ConsumeVarint(data)
+	version, versionSize := protowire.ConsumeVarint(data[max(expirySize, 0):])
 	if expirySize <= 0 || versionSize <= 0 {
 		return Record{}, errMalformedRecord
 	}
 	record, remaining := Record{ExpiresAt: expiresAt, Version: version}, slices.Clip(data[expirySize+versionSize:])
 	if version == extendedVersion {
-		record.Version, versionSize = binary.Uvarint(remaining)
+		record.Version, versionSize = protowire.ConsumeVarint(remaining)
 		extension, extensionSize := protowire.ConsumeBytes(remaining[max(versionSize, 0):])
 		if record.Version == 0 || len(extension) == 0 {
 			return Record{}, errMalformedRecord

@@ -3,8 +3,12 @@ package memtable
 import (
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 )
+
+// minRadixCount is the number of items from which 256 buckets cost less than comparisons.
+const minRadixCount = 24
 
 // Cursor reads entries in ascending key order.
 type Cursor struct {
@@ -48,7 +52,7 @@ func (a arena) sortReferences(references []uint32) []uint32 {
 		key := getKey(a.getEntry(reference))
 		items[i] = sortItem{getDigit(key, 0), reference, uint32(len(key))}
 	}
-	a.sortItems(items, 0)
+	a.sortItems(items, make([]sortItem, len(items)), 0)
 	for i, item := range items {
 		references[i] = item.reference
 	}
@@ -81,17 +85,8 @@ func (c *Cursor) DropLast() { c.references = c.references[:len(c.references)-1] 
 
 // sortItems sorts items whose keys are equal before offset and whose digits
 // hold the 8 bytes at offset. Items with equal digits are sorted on the next 8.
-func (a arena) sortItems(items []sortItem, offset int) {
-	slices.SortFunc(items, func(x, y sortItem) int {
-		if x.digit < y.digit {
-			return -1
-		}
-		if x.digit > y.digit {
-			return 1
-		}
-		// A key that ends inside the digit precedes its zero-extended forms.
-		return cmp.Compare(min(int(x.keySize), offset+9), min(int(y.keySize), offset+9))
-	})
+func (a arena) sortItems(items, spare []sortItem, offset int) {
+	sortDigits(items, spare, offset)
 	offset += 8
 	for start := 0; start < len(items); {
 		end := start + 1
@@ -104,7 +99,49 @@ func (a arena) sortItems(items []sortItem, offset int) {
 			for i := range group {
 				group[i].digit = getDigit(getKey(a.getEntry(group[i].reference)), offset)
 			}
-			a.sortItems(group, offset)
+			a.sortItems(group, spare, offset)
+		}
+		start = end
+	}
+}
+
+// sortDigits is a radix sort on the highest bits in which the digits at offset differ, with spare as its buffer.
+func sortDigits(items, spare []sortItem, offset int) {
+	var differences uint64
+	for _, item := range items {
+		differences |= item.digit ^ items[0].digit
+	}
+	if len(items) < minRadixCount || differences == 0 {
+		slices.SortFunc(items, func(x, y sortItem) int {
+			if x.digit < y.digit {
+				return -1
+			}
+			if x.digit > y.digit {
+				return 1
+			}
+			// A key that ends inside the digit precedes its zero-extended forms.
+			return cmp.Compare(min(int(x.keySize), offset+9), min(int(y.keySize), offset+9))
+		})
+		return
+	}
+	shift := max(bits.Len64(differences)-8, 0)
+	var ends [256]int32
+	for _, item := range items {
+		ends[uint8(item.digit>>shift)]++
+	}
+	start := int32(0)
+	for bucket, count := range &ends {
+		ends[bucket], start = start, start+count
+	}
+	for _, item := range spare[:copy(spare, items)] {
+		end := &ends[uint8(item.digit>>shift)]
+		items[*end] = item
+		*end++
+	}
+	start = 0
+	for _, end := range &ends {
+		if end-start > 1 {
+			sortDigits(items[start:end], spare, offset)
 		}
 		start = end
 	}
