@@ -92,8 +92,11 @@ func (s *Shard) suspendTask(task *Task) {
 	case kv.NeedsLock:
 		task.fetchCount, task.GetWaiter().Owner = 0, task
 		task.GetWaiter().Park()
-		if task.Transaction != nil {
-			s.leader.coordinator.YieldIfWounded(task.Transaction)
+		if t := task.Transaction; t != nil && t.HasVotes() {
+			s.leader.coordinator.YieldIfWounded(t)
+		} else if t != nil {
+			// The wait for a reservation does not depend on the size of its batch.
+			task.addWaitTicks(longWaitTicks)
 		}
 	}
 }
