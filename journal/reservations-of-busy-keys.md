@@ -28,6 +28,10 @@ The figures are from the simulation, where CPU time is free, so they show the pr
 The chosen option had 26 / 65 at 60,000 a second, and 32 / 76 at 100,000. Urgent commits would gain 6%, and cost every other load messages or a flag in the vote.
 On five real nodes of a busy host at 12,000 a second, the restarts fell from 9,235 to 68 in 5 s.
 
+On 45 real nodes the p99 was 24 and 29 ms at 10,000 a second, and 46 and 63 ms at 30,000, with 0.1 to 0.2% restarts.
+In the first seconds of a new cluster, admission control took the waiting batches for a backlog, and refused 3,100 and 4,000 of 30,000 transfers. Such a request now stops
+counting when it begins to wait, and two runs had no refusal. Far beyond the capacity, the p99 of this form reaches the timeout of 5 s with and without that change.
+
 A reservation only orders requests. The transaction is admitted again when it has its votes, so no fault of a reservation can give a wrong answer.
 It ends after two ticks without all votes, because one silent participant would otherwise close the hot account to all credits.
 

@@ -82,3 +82,16 @@ func TestRead_OfALockedKeyIsReportedOnceAsNoLoadAndThenRefused(t *testing.T) {
 	leader.Tick()
 	require.Equal(t, request.ReasonKeyLocked, g.requireResponse(request.NotApplied).Error.Reason)
 }
+
+func TestTransaction_ThatWaitsForAReservationIsReportedAtOnceAsNoLoad(t *testing.T) {
+	g, leader := newLedGroup(t)
+	g.submitOperation("old")
+	g.submitStep(request.Prepare, 0, newTestTask("new").Request.Operations...)
+	g.runUntilIdle(connectAll)
+	observer := &countingObserver{}
+	task, remote := &Task{Sink: observer}, &onelogv1.Operation{Type: request.Put, Key: []byte("in another shard")}
+	task.Initialize(1, 1000, &onelogv1.Request{Operations: append(newTestTask("newer").Request.Operations, remote)})
+	leader.SubmitTask(task)
+	leader.StartTasks(testQuotaBytes)
+	require.Equal(t, 1, observer.waitCount)
+}
