@@ -34,3 +34,14 @@ The rest of the leader's profile has no line above 1.3%.
 | A home kept up to 128 MiB of votes without any charge | It collected all votes before it compared their size with the limit | It asks for no further vote beyond the limit |
 
 For the budget of intents, a share per home was rejected: one intent can have 4 MiB, and 167 homes fail together. A guaranteed minimum per home would have refused large parts.
+
+## What `payments` pays
+
+Three alternating runs on 45 nodes at 250,000 writes/s, of 7 s after 8 s of warm-up. They compare whole versions, so they include every other change.
+
+| Version | p50 | p99 | Server µs | Log payload per write | Seconds that the vCPUs waited for the host |
+|---|---|---|---|---|---|
+| `9b471f3` | 5.1, 4.6, 4.6 | 16.6, 9.7, 9.8 | 60, 56, 56 | 800-802 | 26, 5, 2 |
+| `c7f2c31a` | 5.0, 5.2, 6.3 | 12.6, 11.1, 13.7 | 53, 55, 56 | 814-815 | 35, 10, 14 |
+
+CPU time and bytes are within 3%. The median latency is not, and these runs cannot tell the version from the host.
