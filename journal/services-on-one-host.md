@@ -52,10 +52,21 @@ One profile of that copyset at a p50 of 10 ms, in µs per write.
 | | 12 to flush | 3 to build blocks, 1.6 to sort, 1.2 to fill the record cache |
 | | 3 in the scheduler | |
 
-Three items of that profile were removed, and not timed alone: 0.8 µs for the followers' reads of `/proc/stat`, 0.9 for a log maintainer that woke at every 256 KiB of a fill that wrote nothing, and 0.15 for one copy of the log's records.
+Three items of that profile were removed, and not timed alone: 0.8 µs for the followers' reads of `/proc/stat`, most of 0.9 for a log maintainer that woke at every 256 KiB of a fill that wrote nothing, and 0.15 for one copy of the log's records.
 The leader's worker also did a sixth of the work for client sockets instead of a twenty-fifth, presumably because connections that arrived together all passed its limit of 16. They are now attached one at a time.
 
 | Further change | By itself, in a microbenchmark | Calculated, per write |
 |---|---|---|
 | A radix pass before the comparisons that sort a memtable | 186-203 → 120-134 ns per key | 0.7 µs |
 | `protowire.ConsumeVarint` for a record's header | 31-38 → 26-28 ns | 0.2 µs |
+
+## The median of `payments`
+
+One copyset at 27,800 writes/s from one client, in builds that ran at the same time. Each figure is a p50, in ms.
+
+| Builds | Runs |
+|---|---|
+| `9b471f3` against this release | 2.4 / 2.6, 1.3 / 1.4, 1.3 / 1.4 and 2.2 / 2.5, with 22-31 against 15-20 µs per request in the client |
+| A growing log is always filled with zeros, [only for small frames](zero-fill.md), or not for the rest of a segment after one large mean | 5.6 / 5.4 / 5.5, 1.6 / 1.7 / 1.7 and 2.0 / 2.1 / 2.2 |
+
+So the skipped fill may explain 0.1 ms of the rise, until the log has wrapped. The rest was not traced. The third variant was meant to save the maintainer's wakeups, and was withdrawn: the maintainer now wakes 16 times per segment.

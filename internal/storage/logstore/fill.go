@@ -31,12 +31,11 @@ type zeroFill struct {
 
 // getFillLimit returns how much of a new segment is due. While the writer has a spare, the fill keeps
 // pace with the active segment and ends with four fifths of it, because a burst would delay the syncs.
-// With large frames it writes no zeros, and so ends at once.
 func (m *maintainer) getFillLimit() int64 {
 	s := m.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.index.segments) == 0 || m.lastPreparedSequence <= s.index.getActiveSegment().sequence || s.meanFrameSize > syncMetadataSize {
+	if len(s.index.segments) == 0 || m.lastPreparedSequence <= s.index.getActiveSegment().sequence {
 		return s.options.SegmentSize
 	}
 	return min(zeroFillSize+s.index.getActiveSegment().dataSize*5/4, s.options.SegmentSize)
@@ -47,6 +46,15 @@ func (s *Store) hasLargeFrames() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.meanFrameSize > syncMetadataSize
+}
+
+// getFillStep returns the growth of the active segment between two wakeups of a fill. One that
+// writes no zeros needs few. It requires s.mutex.
+func (s *Store) getFillStep() int64 {
+	if s.meanFrameSize > syncMetadataSize {
+		return max(s.options.SegmentSize/16, zeroFillSize)
+	}
+	return zeroFillSize
 }
 
 // continueFill creates or extends the file at path, and reports whether it is complete and synced.

@@ -240,6 +240,7 @@ func (w *writer) publishFrame(frame []byte, records []record, duration time.Dura
 	err := s.index.applyFrame(frame, records)
 	usesReserve := s.takeHeadroom(w.active.dataSize - frameOffset)
 	s.meanFrameSize += (w.active.dataSize - frameOffset - s.meanFrameSize) / recentFrameCount
+	fillStep := s.getFillStep()
 	s.counters.SyncCount++
 	s.counters.PayloadBytes += uint64(payloadSize)
 	s.counters.PaddingBytes += uint64(alignToBlock(int64(len(frame)))) - uint64(len(frame))
@@ -247,7 +248,7 @@ func (w *writer) publishFrame(frame []byte, records []record, duration time.Dura
 	s.mutex.Unlock()
 	s.offset.Store(s.index.shardFrameNumber)
 	s.options.OnSync(duration, payloadSize)
-	isFillDue := frameOffset/zeroFillSize != w.active.dataSize/zeroFillSize && s.maintainer.isFilling.Load()
+	isFillDue := frameOffset/fillStep != w.active.dataSize/fillStep && s.maintainer.isFilling.Load()
 	// The frame may have reset or removed the lagging shards, and no flush would follow.
 	if isFillDue || usesReserve || s.GetFlushLag() != FlushLagNone {
 		wakeup.Signal(s.maintainer.wake)
