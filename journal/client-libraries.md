@@ -59,6 +59,6 @@ A program without the library shows it: 256 threads each put a lock in a queue a
 | Each wakes the next just before it sleeps | 21,900 | 15,300 |
 | One wakes all, and the process is pinned to one core | 108,800 | 46,900 |
 
-Each call makes two to four context switches, and waking an idle core of a virtual machine costs about 50 µs of system time. The guess that a chain of wakeups would avoid the queue at the
-interpreter's lock was wrong. Five times the HTTP rate is 15,000 calls/s, so that floor leaves no time for the library's 30 µs per call. Of those, 17 are Debian's `protobuf`, which
-works by reflection; serializing each request only once would save about 2. A library must not pin its callers' threads, so the manual shows `submit` in groups, and pinning per process.
+Each call makes two to four context switches, which cost 42 to 70 µs of system time across the cores of a virtual machine, and 6 to 8 on one core. The guess that a chain of wakeups would avoid the queue at the
+interpreter's lock was wrong. Five times the HTTP rate is 15,000 calls/s, so that floor leaves no time for the library's 30 µs per call. Of those, about 18 build, encode and decode
+messages with Debian's `protobuf`; serializing each request only once would save about 2. A library must not pin its callers' threads, so the manual shows `submit` in groups, and pinning per process.

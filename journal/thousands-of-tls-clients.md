@@ -13,7 +13,7 @@ the key exchange and the backoff.
 ## Cause
 
 None of them. In a repeat, all but 13 writes had ended within about 3 s. The errors that the report kept said `too many open files`: the scenario ran all clients in one process with a limit
-of 20,000, and a client that has found the leader at its third try keeps three connections. `bench/reconnect.sh` replaces the scenario, and runs the clients in four processes.
+of 20,000, and each client can keep a connection to all three remaining nodes. `bench/reconnect.sh` replaces the scenario, and runs the clients in four processes.
 
 ## Not changed
 
