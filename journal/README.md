@@ -120,6 +120,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 
 | Area | Entry | Status |
 |---|---|---|
+| fleet | [225 idle nodes, and 6,000 shards](many-nodes-and-shards.md) | current |
 | fleet | [A lower replica count does not stall reads](read-latency-during-reduction.md) | current |
 | overload | [Reproducing the failures under overload](overload-reproduction.md) | current |
 | performance | [The baseline](baseline.md) | current |
