@@ -12,9 +12,6 @@ import (
 	"github.com/dorellpay/onelog/internal/wire"
 )
 
-// maxPrefetchSize bounds what ReadRanges loads for its next call.
-const maxPrefetchSize = 16 << 20
-
 // ErrOtherTerm means that the entry before a range has an unexpected term.
 var ErrOtherTerm = errors.New("the preceding entry has another term")
 
@@ -102,11 +99,6 @@ func (s *Store) planRanges(ranges []Range) (sources []rangeSource) {
 func readRangeSources(file vfs.File, sources []rangeSource, maxBytes int64) error {
 	locations, records := mergeLocations(file, sources, maxBytes)
 	prefetchBodies(file, locations)
-	if count := len(locations); count > 0 {
-		// A reader that is behind continues there, and the log's direct writes leave nothing in the page cache.
-		end := locations[count-1].getEnd()
-		defer func() { _ = file.Prefetch(end, min(2*(end-int64(locations[0].offset)), maxPrefetchSize)) }()
-	}
 	var data []byte
 	for start, end := range groupReads(locations) {
 		offset := int64(locations[start].offset)
