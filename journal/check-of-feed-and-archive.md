@@ -49,6 +49,10 @@ With 2.7 million changes of 1,500 shards on nine nodes, and `grep` behind the pi
 | Instead of the last step, `GOGC=400` in the command | 2.5, not kept |
 
 A third of the nodes' CPU is then `ReadRanges`, which decodes a shard's whole table of locations in each call. That is spread over the source nodes, and was left.
+A pipe of 1 MiB changed nothing. With 45 nodes the rate rose from 606,000-634,000 to 779,000-826,000 changes/s. All sources share one disk there, and a first pass takes up to twice as long as a repeat, so
+the reads may be the limit. Commit `31c27dd8` therefore loaded the next part of the file ahead. On a machine with other load, that was no faster (2.9-4.6 s against 2.3-3.1 s for 2.1 million changes), and it was removed.
+
+The cost for writes could not be isolated on 45 nodes, whose p99 was 23 ms, 94 ms and 8 s before any reader. The first run's median of the p99 of each second was 22.9 ms before, 32.4 with the consumer and 22.1 with the archive too.
 
 ## A replay that grows with the fleet
 
@@ -61,6 +65,11 @@ the node's range. Blocks end by size, so a quiet cluster still has one age heade
 | MiB that a node reads, with its share of the verification and its scratch file | 551 | 223-228 |
 
 One goroutine compressed a segment, so an archive that was behind by 3 million writes caught up at 516,000 to 566,000 writes/s. With four blocks at a time, that is 1,100,000 to 1,230,000.
+
+## The retention of the feed's test on real processes
+
+That test writes 4.5 to 5.5 MiB of log a second on each node. Its earlier budget of 32 MiB thus covered about the 5 s after which a consumer leaves a paused node, and `cursor expired` was a right answer.
+With 256 MiB the replay budget is still 16 MiB, so the test still depends on the reader's retention.
 
 ## The second guard of a prune
 
