@@ -29,3 +29,52 @@ The hot shard has 25,000 pairs a second at the goal, and each of nine leaders 8,
 | A commit in one round | Not built. It needs a fourth entry, and fencing in the recovery, the feed and the restore |
 | One record for many commits on a counter | Not built. Commits are under a tenth of the hot worker, and the feed needs a record per transfer |
 
+## Measurements
+
+45 nodes and 1,500 shards on 32 vCPUs. Every run verified that money is conserved. Each figure is one run, because the quiet host was scarce.
+The first table is from a host with much other work, so only its CPU times count.
+
+| `transfer-hot`, 40,000 a second | Server µs per transfer | Cores of the hot leader | Cores of another leader |
+|---|---|---|---|
+| A routed call per step | 317 | 1.0 | 0.57-0.75 |
+| Direct calls | 235 | 0.66 | 0.41-0.53 |
+
+| Version, on a quiet host | Load | Transfers/s | p50 | p99 |
+|---|---|---|---|---|
+| Direct calls, fewer allocations, calls first in a backlog, and isolation | 100,000 offered | 100,000 | 11.4 | 21.8 |
+| The same run before the isolation, by the second | 100,000 offered | 100,000 | | 29-81 |
+| The same version | 8,192 in flight | 140,000 | 18 | 226 |
+| The same version | `transfer`, 16,384 in flight | 214,000 | 43 | 367 |
+| Earlier isolation, a pause of 50 instead of 100 µs per message, and 200 µs under a backlog | 100,000 offered | 100,000 | 7.9 | 15.6 |
+| The same version | 8,192 in flight | 159,000 | 17 | 209 |
+
+The two versions ran on different hosts, and the second has other changes to the log and the evaluation too. So only direct calls and the isolation have a gain of their own.
+With 10 to 20% of the CPU time stolen, the hot worker is saturated at 100,000, and the p99 is 41 to 514 ms.
+
+| Variant | Result |
+|---|---|
+| The client's socket on another loop than the worker's | 161,000 instead of 159,000 at saturation. Not taken |
+| 8 instead of 4 ms between the batches of lazy followers | A p50 of 10.1 and a p99 of 25. Not taken |
+| Pauses of 30 and 150 µs per message, and 1 instead of 2 ms between a stream's batches | Inconclusive, because the host's CPU time was stolen in those runs |
+| Five levels of prefetches for each voted transaction, commit `20989b29` | The handling of frames took 1.39 times as long as the start of tasks, against 1.12 to 1.25 without. Removed |
+
+At saturation the hot worker needs 24 µs per pair: 7 for the votes and the second evaluation, 5 for prepares, commits and first evaluations, 3 for the application,
+3 for system calls and 2 for the client's requests. No function has more than 4%, and their hottest instructions are loads that miss the cache.
+
+## The hot shard's leader
+
+Spreading a copyset multiplies the pairs of leaders. Moving one shard adds one leader, and takes from the hot worker a quarter of its pairs, which are the ones with cold caches.
+A placement that is concentrated and pinned says so. The first version took 11 to 16 s, because the rates came from the regular polls with replicas, and the transfer was
+spaced like those of a whole copyset. In one run it fell into the measured time, with two seconds at a p99 of 220 ms.
+
+Copysets were also spread and concentrated again at the start of a load, in three of eight runs. The probable cause is a sample that includes the idle time before,
+in which the machine does not look shared. Such a sample now spreads no load of calls, and none of ten later runs was spread.
+
+## Wrong guesses
+
+- That the garbage collector or the ticks cause the tail. A collection takes under 1 ms of assists every 1.5 s, and a tick 0.4 ms.
+- That prefetches would help here although they had not for [other requests](cpu-per-request.md), because a transaction waits for milliseconds between its evaluations. A frame has about three votes, so few loads overlap.
+
+## Open
+
+With the default of 65,536 requests in flight, a few waited until their timeout of 10 s while the median was 16 ms. That was before clients had windows, and was not measured again.

@@ -68,8 +68,7 @@ the rule counted sent calls, which fall under overload. It now counts answered o
 
 The log has about 300 bytes per transfer and replica, which is 1,500 of the 2,000 that the goal allows for all writes. About 20 of the 300 repeat the attempt ID in request summaries.
 
-Not tried: one message for all steps to a node, in place of a router call and a task for each; commits and acknowledgements inside the next prepare and vote;
-and a node of its own for the hot shard while the rest of its copyset keeps one leader.
+[Direct calls](direct-calls.md) have since replaced that delivery of steps.
 
 ## What the tests found
 
