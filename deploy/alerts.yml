@@ -123,7 +123,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The on_expiry of a record cannot apply on {{ $value }} shards"
-          description: "The record stays, so a hold is not refunded. 'onelog status --json' names it as blocked_expiry_key."
+          description: "The record stays, so a hold is not refunded. 'onelog status --json --shards' names it as blocked_expiry_key."
           runbook: docs/runbooks/expiry-blocked.md
       - alert: OneLogExpirySuspended
         expr: sum by (job) (onelog_suspended_expiry_shards) > 0
@@ -139,7 +139,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A transaction has been undecided for {{ $value | humanizeDuration }}"
-          description: "Requests for its keys are refused. 'onelog status --json' names its home shard and a key as stuck_transaction."
+          description: "Requests for its keys are refused. 'onelog status --json --shards' names its home shard and a key as stuck_transaction."
           runbook: docs/runbooks/transaction-stuck.md
       - alert: OneLogAwaitsAcceptClock
         expr: max by (job) (onelog_awaits_accept_clock) > 0

@@ -46,10 +46,10 @@ func (s *Status) warnAboutShards(summaryFormat, advice string, isAffected func(S
 func (s *Status) listPaymentProblems() []Problem {
 	return slices.Concat(
 		s.warnAboutShards("a transaction is stuck on %s",
-			`Requests for its keys are refused until its home shard answers, or after a recovery until "onelog resume". See stuck_transaction in "onelog status --json".`,
+			`Requests for its keys are refused until its home shard answers, or after a recovery until "onelog resume". See stuck_transaction in "onelog status --json --shards".`,
 			func(shard ShardStatus) bool { return shard.StuckTransaction != nil }),
 		s.warnAboutShards("on_expiry cannot apply on %s",
-			`A counter that it increments is no integer or would overflow. "onelog status --json" names the record as blocked_expiry_key.`,
+			`A counter that it increments is no integer or would overflow. "onelog status --json --shards" names the record as blocked_expiry_key.`,
 			func(shard ShardStatus) bool { return shard.BlockedExpiryKey != "" }),
 		s.warnAboutShards("overdue on_expiry is suspended on %s",
 			`Finish the import. After a restore or a recovery, reconcile the holds and run "onelog resume".`,
