@@ -60,6 +60,8 @@ The leader's worker also did a sixth of the work for client sockets instead of a
 | A radix pass before the comparisons that sort a memtable | 186-203 → 120-134 ns per key | 0.7 µs |
 | `protowire.ConsumeVarint` for a record's header | 31-38 → 26-28 ns | 0.2 µs |
 
+**All of these together were not measurable.** `b51752ea` and `0ad780bc`, which also has other changes, took 78 and 76, 79 and 80, and 82 and 83 µs per write in three pairs.
+
 ## The median of `payments`
 
 One copyset at 27,800 writes/s from one client, in builds that ran at the same time. Each figure is a p50, in ms.
