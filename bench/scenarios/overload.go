@@ -22,7 +22,9 @@ const (
 	overloadInFlight = 1 << 21
 	// capacityInFlight is the concurrency at which the capacity is measured.
 	capacityInFlight = 8192
-	overloadLimitMs  = 100
+	// unrefusedPoolSize is a concurrency of HTTP callers that saturates five cores, below the latency at which nodes refuse.
+	unrefusedPoolSize = 768
+	overloadLimitMs   = 100
 	// waitLimitMs bounds the wait for a refusal, and unknownShareLimit the unknown outcomes among all requests.
 	waitLimitMs, unknownShareLimit = 1000, 0.001
 	// recoveryTime follows an overload, and precedes the phase that must be normal.
@@ -60,14 +62,31 @@ func (r *run) pinNodes() {
 	}
 }
 
+// measureCapacity repeats a run with refusals once, because the limits of the nodes may have lowered its rate.
+func (r *run) measureCapacity() (highest *bench.Report) {
+	saturation := r.load
+	saturation.Rate, saturation.Timeout = 0, bench.DefaultTimeout
+	saturation.MaxInFlight = cmp.Or(min(r.overload.poolSize, capacityInFlight), capacityInFlight)
+	for range 2 {
+		measured := requireValue(bench.Run(r.ctx, saturation, r.connection.Target))
+		requireSuccess(measured.CheckVerified())
+		if highest == nil || measured.WritesPerSecond > highest.WritesPerSecond {
+			highest = measured
+		}
+		if measured.RetriedRefusalCount == 0 {
+			break
+		}
+		if r.overload.poolSize != 0 {
+			saturation.MaxInFlight = min(saturation.MaxInFlight, unrefusedPoolSize)
+		}
+	}
+	return highest
+}
+
 // runOverload gives each node one core. The capacity is the rate of the same callers in a closed loop, over as long a time.
 func runOverload(r *run) {
 	r.startCluster("--cpus", "1", "--workers", "1")
-	saturation := r.load
-	saturation.Rate, saturation.Duration, saturation.Timeout = 0, r.load.Duration, bench.DefaultTimeout
-	saturation.MaxInFlight = cmp.Or(min(r.overload.poolSize, capacityInFlight), capacityInFlight)
-	measured := requireValue(bench.Run(r.ctx, saturation, r.connection.Target))
-	requireSuccess(measured.CheckVerified())
+	measured := r.measureCapacity()
 	capacity := measured.WritesPerSecond
 	r.load.Rate = min(r.load.Rate, capacity/4)
 	r.load.GeneratorCount = max(r.load.GeneratorCount, int(overloadFactor*capacity/overloadGeneratorRate)+1+r.overload.retryCount)
@@ -92,6 +111,7 @@ func runOverload(r *run) {
 	onset, during, after := r.Load.GetPhase("onset"), r.Load.GetPhase(phaseFault), r.Load.GetPhase(phaseAfter)
 	r.addFigure("capacity_writes_per_second", capacity)
 	r.addFigure("capacity_write_p99_ms", measured.WriteLatency.P99)
+	r.addFigure("capacity_refusal_count", float64(measured.RetriedRefusalCount))
 	r.addFigure("refused_count", float64(during.RefusedCount))
 	// Arrivals that the generator could not send mean less overload than intended.
 	r.addUpperTarget("dropped_count", float64(onset.DroppedCount+during.DroppedCount), 0)

@@ -62,6 +62,14 @@ type backlog struct {
 
 func (b *backlog) isOverloaded() bool { return b.limiter.GetLimit() != 0 || b.sockets.isOverloaded }
 
+// getRecentLatency includes the sockets. It is 0 with too few requests for a queue.
+func (b *backlog) getRecentLatency() time.Duration {
+	if b.activeCount+b.sockets.unreadCount < minBacklogCount {
+		return 0
+	}
+	return b.meanLatency + b.sockets.recent[0].getMeanTransitDelay()
+}
+
 func (b *backlog) recordArrival(request *Request) {
 	b.current.readCount++
 	b.current.transitDelay += min(request.TransitDelay, maxTransitDelay)

@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// spreadingDelay is the queue that starts the credits while clients are limited by other nodes.
+const spreadingDelay = 2 * targetQueueDelay
+
 // Request describes a request that the node has just read.
 type Request struct {
 	Client *Client
@@ -50,6 +53,8 @@ type Controller struct {
 	reads, writes backlog
 	credits       creditWindow
 	updatedAt     time.Duration
+	// expectsOverloadUntil follows the latest ExpectOverload.
+	expectsOverloadUntil time.Duration
 	// demand is that of all clients, and highestDemand the count of the largest one in this interval and in the previous.
 	demand        demand
 	highestDemand [2]float64
@@ -90,6 +95,15 @@ func (c *Controller) RecordShed(readCount, writeCount uint32, now time.Duration)
 	c.reads.current.shedCount += int(min(readCount, maxShedCount))
 	c.writes.current.shedCount += int(min(writeCount, maxShedCount))
 	c.credits.limitedAt = now
+}
+
+// ExpectOverload takes a client's report that another node limits it.
+func (c *Controller) ExpectOverload(now time.Duration) {
+	if !c.credits.isPublished.Load() {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.expectsOverloadUntil = now + overloadTime
+	}
 }
 
 // RecordOverdue counts a request whose timeout has passed before it was read.
@@ -154,12 +168,18 @@ func (c *Controller) updateBacklogs(now time.Duration) {
 	c.updatedAt = now
 	c.reads.finishInterval(duration, now)
 	c.writes.finishInterval(duration, now)
-	c.credits.baseLatency = time.Duration(max(c.reads.limiter.baseLatencyMs, c.writes.limiter.baseLatencyMs)) * time.Millisecond
+	// The lowest latency rises with time, and under credits it would follow their own queue.
+	baseLatency := time.Duration(max(c.reads.limiter.baseLatencyMs, c.writes.limiter.baseLatencyMs)) * time.Millisecond
+	if !c.credits.isActive() || baseLatency < c.credits.baseLatency {
+		c.credits.baseLatency = baseLatency
+	}
 	c.credits.highestRate = max(c.highestDemand[0], c.highestDemand[1]) / demandTime.Seconds()
 	if c.GetUtilization != nil {
 		c.credits.setUtilization(c.GetUtilization())
 	}
-	if c.reads.isOverloaded() || c.writes.isOverloaded() {
+	// The leaders of an overloaded node move to others, which must not build a backlog of their own first.
+	isSpreading := now < c.expectsOverloadUntil && c.writes.getRecentLatency() > c.credits.baseLatency+spreadingDelay
+	if c.reads.isOverloaded() || c.writes.isOverloaded() || isSpreading {
 		c.startLimiting(now)
 	} else if c.credits.isActive() && now-c.credits.limitedAt > overloadTime {
 		c.credits.setWindow(0, now)

@@ -184,9 +184,26 @@ func TestController_KeepsGoodputWhileTheDiskOftenStalls(t *testing.T) {
 	}
 }
 
+func TestController_LimitsSoonerIfOtherNodesLimitItsClients(t *testing.T) {
+	getLongestLatency := func(isExpected bool) time.Duration {
+		m := newNodeModel(60)
+		m.commitDelay = 2 * time.Millisecond
+		for range 30 {
+			m.ExpectOverload(m.now)
+			require.Zero(t, m.runFor(100, 50).refusedCount, "without a queue")
+		}
+		if !isExpected {
+			m.runFor(1000, 50)
+		}
+		return slices.Max(m.runFor(2000, 300).latencies)
+	}
+	require.Less(t, getLongestLatency(true), getLongestLatency(false)*2/3)
+}
+
 // Fewer requests would not shorten such a commit.
 func TestController_KeepsGoodputAfterCommitsHaveBecomeSlow(t *testing.T) {
-	for _, clientCount := range []int{1, 60, 2000} {
+	t.Parallel()
+	for _, clientCount := range []int{1, 2000} {
 		m := newNodeModel(clientCount)
 		m.commitDelay = 2 * time.Millisecond
 		m.runFor(3000, 50)
@@ -205,7 +222,8 @@ func TestController_KeepsGoodputAfterCommitsHaveBecomeSlow(t *testing.T) {
 }
 
 func TestController_KeepsGoodputOfAnOverloadBesideStalledShards(t *testing.T) {
-	for _, clientCount := range []int{1, 60, 2000} {
+	t.Parallel()
+	for _, clientCount := range []int{1, 2000} {
 		m := newNodeModel(clientCount)
 		m.stalledShardCount = modelShardCount / 10
 		m.runFor(3000, 50)

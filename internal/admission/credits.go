@@ -17,7 +17,7 @@ const (
 	// minWindow bounds a pause to 99 latencies, and maxPause to a time. maxWindow is beyond every other limit.
 	minWindow, maxWindow, maxPause = 0.01, 1 << 20, CreditLifetime
 	// targetQueueDelay is the latency that the window adds to the lowest one.
-	targetQueueDelay = 20 * time.Millisecond
+	targetQueueDelay = 18 * time.Millisecond
 	// One round changes the window by the root of the latency's error, within these factors.
 	minWindowStep, maxWindowStep = 0.5, 1.5
 	// A latency counts with at most maxLatencyFactor times the target, so that a few long waits do not decide a round.
@@ -48,7 +48,7 @@ type Credits struct {
 // moves toward the value at which the latency meets the target.
 //
 // Thousands of clients need a window below 1. A client then has one credit, and pauses after each response for long
-// enough that its mean of unanswered requests is the window. No credit costs a message of its own.
+// enough that its mean of unanswered requests is the window at the target latency. No credit costs a message of its own.
 //
 // Invariant: the window is 0, which limits nothing, unless a client has used all its credits within overloadTime.
 type creditWindow struct {
@@ -106,11 +106,8 @@ func (w *creditWindow) recordResult(client *Client, isServed bool, sentAt, admit
 	}
 	target := w.getTargetLatency()
 	if w.window < 1 {
-		// The jitter keeps the clients of one batch of results from returning together.
-		pause := float64(min(now-sentAt, 3*target)) * (1/w.window - 1) * (0.5 + w.drawFraction())
-		if !isServed {
-			pause = float64(target) / w.window
-		}
+		// A pause from the request's own latency would idle the node after each slow round, and then return all clients together.
+		pause := float64(target) * (1/w.window - 1) * 2 * w.drawFraction()
 		client.resumeAt = now + min(time.Duration(pause), maxPause)
 	}
 	if float64(client.countRecent(now)+1) >= w.window {
@@ -143,22 +140,23 @@ func (w *creditWindow) finishRound(now time.Duration) {
 	latency := min(w.round.latency.getLatency(), max(w.previousLatency, target))
 	w.previousLatency = w.round.latency.getLatency()
 	w.extraLatency = min(time.Duration(float64(w.extraLatency)*math.Exp(-float64(duration)/float64(extraLatencyTime))), 2*latency)
-	step := min(max(math.Sqrt(float64(target)/float64(max(latency, 1))), minWindowStep), maxWindowStep)
-	isLimiting, window := w.limitedAt >= w.round.startAt, w.window
+	// A pause is many latencies long, and each change of it adds to the latency in full, so it needs smaller steps.
+	exponent := min(max(w.window, 0.25), 1) / 2
+	step := min(max(math.Pow(float64(target)/float64(max(latency, 1)), exponent), minWindowStep), maxWindowStep)
+	window := w.window
 	if latency > target {
 		// A cut of a window that no client fills would have no effect.
 		meanLatency := w.round.totalLatency / time.Duration(w.round.servedCount)
 		window = min(window, 2*w.highestRate*max(meanLatency, latency).Seconds())
 	}
 	switch {
-	case !isLimiting:
-		w.cuts, window = cutSeries{}, window*min(step, 1)
 	case latency <= target:
 		w.cuts, w.clientRate, window = cutSeries{}, min(window/target.Seconds(), w.highestRate), window*step
 	case w.cuts.addRound(window, float64(w.round.servedCount)/duration.Seconds(), now) && w.idleShare > maxIdleShare/2:
 		// The margin lasts for some rounds. Then smaller windows test whether the latency is still no queue.
-		w.extraLatency = w.round.nodeLatency.getLatency() * 5 / 4
-		w.cuts, window = cutSeries{}, w.clientRate*w.round.nodeLatency.getLatency().Seconds()
+		remaining := min(max(w.round.nodeLatency.getLatency(), latency), maxExpectedLatency)
+		w.extraLatency = max(remaining*5/4-w.baseLatency-targetQueueDelay, 0)
+		w.cuts, window = cutSeries{}, w.clientRate*remaining.Seconds()
 	default:
 		window *= step
 	}

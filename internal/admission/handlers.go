@@ -9,20 +9,24 @@ import (
 )
 
 const (
-	// handlerQueueDelay is the allowed wait for a goroutine. A forwarded request waits three times.
-	handlerQueueDelay = 15 * time.Millisecond
-	// A wait counts only if minHandlerQueueLength requests have started meanwhile, so that a starved process
-	// is no overload. It must recur in lastingProbeCount probes in a row, so that a burst is none.
-	minHandlerQueueLength, lastingProbeCount = 64, 4
-	// maxHoldTime bounds the hold. For that long after a refusal, one late probe suffices, because the held callers return.
+	// handlerQueueDelay is the allowed mean of the wait for a goroutine, plus the time in the handler while the node is busy.
+	handlerQueueDelay = 25 * time.Millisecond
+	// Refusals begin only at lateHandlerDelay, because a pool whose callers wait for less needs none.
+	lateHandlerDelay = 60 * time.Millisecond
+	// A delay counts only with minHandlerQueueLength requests, so that a starved process is no overload.
+	// It must recur in lastingRoundCount rounds of updateInterval, so that a burst is none.
+	minHandlerQueueLength, lastingRoundCount = 64, 4
+	// Below busyUtilization, a handler waits for a disk or a peer, and no refusal would shorten that.
+	busyUtilization = 0.85
+	// maxHoldTime bounds the hold. For that long after a refusal, one late round suffices, because the held callers return.
 	maxHoldTime = 900 * time.Millisecond
 	// probeInterval separates the end of a probe from the next.
 	probeInterval = 5 * time.Millisecond
 )
 
-// HandlerQueue bounds the wait of HTTP and unary gRPC requests for their goroutines. See journal/node-admission.md.
+// HandlerQueue bounds the latency of HTTP and unary gRPC requests whose callers have a pool of connections. See journal/credits.md.
 //
-// Those requests wait in the runtime's network poller, where no handler sees them. So a probe, a byte in a pipe, waits
+// The pool bounds their backlog, so a Controller sees none that grows. They also wait in the runtime's network poller, where no handler sees them. So a probe, a byte in a pipe, waits
 // in the same queue, and counts the requests that start before it. Their callers do not shed, and a refusal costs most
 // of what a request costs. The excess is therefore refused after a hold, during which its connections send nothing.
 //
@@ -31,8 +35,11 @@ type HandlerQueue struct {
 	reader, writer *os.File
 	startTime      time.Time
 	stopped        sync.WaitGroup
+	getUtilization func() float64
 
 	startedCount atomic.Int64
+	// finishedCount and handlerTime are sums over the round.
+	finishedCount, handlerTime atomic.Int64
 	// excessCount is the number of the next requests to refuse.
 	excessCount atomic.Int64
 	// busyUntil is maxHoldTime after the latest probe that has found a queue. It is an offset from startTime.
@@ -43,19 +50,22 @@ type HandlerQueue struct {
 	probeSentAt, probeStartedCount atomic.Int64
 
 	// These belong to the goroutine that reads the pipe.
-	lateProbeCount int
-	refusedAt      time.Duration
+	lateRoundCount          int
+	roundStartAt, refusedAt time.Duration
+	// These are sums over the round's probes. Each delay is weighted by the length of its queue.
+	queuedCount   int64
+	weightedDelay time.Duration
 }
 
 const isProbing = -1
 
 // NewHandlerQueue returns a queue that the caller must close. It needs real time and real descriptors.
-func NewHandlerQueue() (*HandlerQueue, error) {
+func NewHandlerQueue(getUtilization func() float64) (*HandlerQueue, error) {
 	reader, writer, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
-	q := &HandlerQueue{reader: reader, writer: writer, startTime: time.Now()}
+	q := &HandlerQueue{reader: reader, writer: writer, startTime: time.Now(), getUtilization: getUtilization}
 	q.stopped.Go(q.readProbes)
 	return q, nil
 }
@@ -84,6 +94,15 @@ func (q *HandlerQueue) AdmitRequest() (holdTime time.Duration) {
 	return drawHoldTime()
 }
 
+// FinishRequest takes the time since the admission. It does nothing for a nil queue.
+func (q *HandlerQueue) FinishRequest(latency time.Duration) {
+	if q != nil {
+		q.finishedCount.Add(1)
+		// A few long waits for a lock or a stalled shard must not decide a round.
+		q.handlerTime.Add(int64(min(latency, 2*maxLatencyFactor*handlerQueueDelay)))
+	}
+}
+
 // GetHoldTime returns the time for which any other refusal for overload must be held. It is 0 for a nil queue.
 func (q *HandlerQueue) GetHoldTime() time.Duration {
 	if q == nil || time.Since(q.startTime) >= time.Duration(q.busyUntil.Load()) {
@@ -108,17 +127,33 @@ func (q *HandlerQueue) readProbes() {
 	}
 }
 
-// recordProbe refuses half of the requests by which the queue is too long. The next probe finds the rest.
 func (q *HandlerQueue) recordProbe(delay time.Duration, queueLength int64, now time.Duration) {
 	if queueLength >= minHandlerQueueLength {
 		q.busyUntil.Store(int64(now + maxHoldTime))
 	}
-	if delay <= handlerQueueDelay || queueLength < minHandlerQueueLength {
-		q.lateProbeCount = 0
+	q.queuedCount, q.weightedDelay = q.queuedCount+queueLength, q.weightedDelay+delay*time.Duration(queueLength)
+	if now-q.roundStartAt >= updateInterval {
+		q.finishRound(now)
+	}
+}
+
+// finishRound refuses half of the requests by which the queue is too long. The next round finds the rest.
+func (q *HandlerQueue) finishRound(now time.Duration) {
+	finishedCount, handlerTime := q.finishedCount.Swap(0), time.Duration(q.handlerTime.Swap(0))
+	delay := q.weightedDelay / time.Duration(max(q.queuedCount, 1))
+	if q.getUtilization() >= busyUtilization {
+		delay += handlerTime / time.Duration(max(finishedCount, 1))
+	}
+	// This is Little's law.
+	queueLength := finishedCount * int64(delay) / int64(now-q.roundStartAt)
+	q.roundStartAt, q.queuedCount, q.weightedDelay = now, 0, 0
+	isRefusing := q.refusedAt != 0 && now-q.refusedAt < maxHoldTime
+	if delay <= handlerQueueDelay || !isRefusing && delay <= lateHandlerDelay || queueLength < minHandlerQueueLength {
+		q.lateRoundCount = 0
 		q.excessCount.Store(0)
 		return
 	}
-	if q.lateProbeCount++; q.lateProbeCount >= lastingProbeCount || q.refusedAt != 0 && now-q.refusedAt < maxHoldTime {
+	if q.lateRoundCount++; q.lateRoundCount >= lastingRoundCount || isRefusing {
 		q.refusedAt = now
 		q.excessCount.Store(queueLength * int64(delay-handlerQueueDelay) / int64(2*delay))
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/admission"
 	"github.com/dorellpay/onelog/internal/clock"
 )
 
@@ -97,6 +98,10 @@ func Prepare(ctx context.Context, config Config, target Target) (*Load, error) {
 		if err := target.WaitUntilReady(ctx); err != nil {
 			return nil, err
 		}
+	}
+	// A long preload is an overload, whose credits would still limit the load.
+	if err := clock.Sleep(ctx, min(2*l.preloadDuration, admission.CreditLifetime)); err != nil {
+		return nil, err
 	}
 	return l, nil
 }

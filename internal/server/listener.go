@@ -126,7 +126,7 @@ func (s *Server) WrapListener(plain net.Listener) net.Listener {
 	l := &listener{Listener: plain, server: s}
 	if _, isReal := plain.Addr().(*net.TCPAddr); isReal {
 		var err error
-		if l.handlers, err = admission.NewHandlerQueue(); err != nil {
+		if l.handlers, err = admission.NewHandlerQueue(s.config.Node.GetUtilization); err != nil {
 			s.config.Logger.Warn("the wait of HTTP and unary requests is not bounded", "error", err)
 		}
 	}

@@ -159,6 +159,9 @@ func (e *exchange) finishCount(result admission.Result) {
 }
 
 func (c *controllers) recordShed(batch *onelogv1.RequestBatch, now time.Duration) {
+	if batch.HasCredits {
+		c.shared.ExpectOverload(now)
+	}
 	c.shared.RecordShed(batch.ShedReadCount, batch.ShedWriteCount, now)
 	c.hot.Controller.RecordShed(0, batch.ShedHotCount, now)
 }

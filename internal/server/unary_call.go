@@ -69,6 +69,7 @@ func (u *unaryCall) executeRequest(ctx context.Context, message *onelogv1.Reques
 			e.handleReply(reply)
 		}
 	}
+	u.connection.listener.handlers.FinishRequest(s.getUptime() - now)
 	if u.response.Error.GetCode() == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED {
 		_ = clock.Sleep(ctx, min(u.connection.listener.handlers.GetHoldTime(), timeout/2)-(s.getUptime()-now))
 	}

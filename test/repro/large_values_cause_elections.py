@@ -6,6 +6,7 @@ Expected: no election. --control offers 20 per second.
 import os
 import re
 import subprocess
+import time
 
 from leads_fleet import Fleet, poll_until, require_setup, run_main
 
@@ -18,6 +19,8 @@ def main(is_control: bool) -> int:
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[-2:])
     with Fleet(5, ["--memory-budget", "2GiB", "--log-segment-size", "16MiB", "--log-replay-budget", "128MiB", "--log-retention-budget", "256MiB"]) as fleet:
         fleet.initialize_cluster(167, 5)
+        # The first election of the metadata group can follow the initialization.
+        time.sleep(3)
         initial_count = get_election_count(fleet)
         bench = fleet.start_command("bench", "--workload", "large-value", "--clients", "64", "--rate", "20" if is_control else "4000", "--duration", "1m",
                                     stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)

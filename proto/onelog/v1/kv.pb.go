@@ -1993,8 +1993,10 @@ type RequestBatch struct {
 	ShedWriteCount uint32 `protobuf:"varint,8,opt,name=shed_write_count,json=shedWriteCount,proto3" json:"shed_write_count,omitempty"`
 	ShedReadCount  uint32 `protobuf:"varint,9,opt,name=shed_read_count,json=shedReadCount,proto3" json:"shed_read_count,omitempty"`
 	ShedHotCount   uint32 `protobuf:"varint,10,opt,name=shed_hot_count,json=shedHotCount,proto3" json:"shed_hot_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Optional: some node has set a credit_count for the sender within the last second. A node with a queue then sets one sooner.
+	HasCredits    bool `protobuf:"varint,11,opt,name=has_credits,json=hasCredits,proto3" json:"has_credits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RequestBatch) Reset() {
@@ -2081,6 +2083,13 @@ func (x *RequestBatch) GetShedHotCount() uint32 {
 		return x.ShedHotCount
 	}
 	return 0
+}
+
+func (x *RequestBatch) GetHasCredits() bool {
+	if x != nil {
+		return x.HasCredits
+	}
+	return false
 }
 
 type ResponseBatch struct {
@@ -3389,7 +3398,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"Resolution\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x12.onelog.v1.OutcomeR\aoutcome\x12&\n" +
-	"\x05error\x18\x02 \x01(\v2\x10.onelog.v1.ErrorR\x05error\"\xf4\x02\n" +
+	"\x05error\x18\x02 \x01(\v2\x10.onelog.v1.ErrorR\x05error\"\x95\x03\n" +
 	"\fRequestBatch\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.onelog.v1.RequestR\brequests\x12-\n" +
 	"\x12disable_forwarding\x18\x02 \x01(\bR\x11disableForwarding\x12\x1c\n" +
@@ -3401,7 +3410,9 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x10shed_write_count\x18\b \x01(\rR\x0eshedWriteCount\x12&\n" +
 	"\x0fshed_read_count\x18\t \x01(\rR\rshedReadCount\x12$\n" +
 	"\x0eshed_hot_count\x18\n" +
-	" \x01(\rR\fshedHotCount\"\xfb\x02\n" +
+	" \x01(\rR\fshedHotCount\x12\x1f\n" +
+	"\vhas_credits\x18\v \x01(\bR\n" +
+	"hasCredits\"\xfb\x02\n" +
 	"\rResponseBatch\x121\n" +
 	"\tresponses\x18\x01 \x03(\v2\x13.onelog.v1.ResponseR\tresponses\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x17\n" +
