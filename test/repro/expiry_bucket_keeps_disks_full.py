@@ -24,7 +24,7 @@ def fill_disks(fleet, expiry_time):
     while time.monotonic() - put_time < 12:
         ttl = f"{expiry_time - time.time():.0f}s"
         puts = [{"put": {"key": f"{{hold{record_count}}}{index}", "value_base64": base64.b64encode(os.urandom(VALUE_SIZE)).decode(), "ttl": ttl}} for index in range(128)]
-        status, body, _ = fleet.send_request(1, "POST", "/v1/txn", json.dumps({"operations": puts}))
+        status, body, _ = fleet.send_request(1, "POST", "/v1/txn", json.dumps({"operations": puts}), {"Idempotency-Key": f"hold{record_count}"})
         if status == 200:
             record_count, put_time = record_count + 1, time.monotonic()
         else:
