@@ -159,6 +159,9 @@ func decodeHTTP(message *onelogv1.Request, httpResponse *http.Response, body []b
 	records := append(document.Results, document.Records...) //nolint:gocritic // at most one of them is set
 	if document.Record != nil {
 		records = append(records, *document.Record)
+	} else if response.Outcome == request.ConditionFailed {
+		// The failed operation omits its result, which the other interfaces return as an empty one.
+		records = append(records, jsonapi.Record{})
 	}
 	for _, record := range records {
 		response.Results = append(response.Results, decodeRecord(record))
