@@ -70,4 +70,4 @@ Three changes followed, which were not measured apart.
 
 ## HTTP callers that retry
 
-A pool of 3,000 connections at 30,000 writes/s is 100 ms by Little's law, so a lower latency requires that some connections are held. A caller that repeats a held request has waited for 0.6 s or more, and over 1% of its accepted writes are such repeats.
+A pool of 3,000 connections at 30,000 writes/s is 100 ms by Little's law, so a lower latency requires that some connections are held. A caller that repeats a held request has waited for 0.5 s or more, and over 1% of its accepted writes are such repeats.

@@ -19,7 +19,7 @@ const (
 	// Below busyUtilization, a handler waits for a disk or a peer, and no refusal would shorten that.
 	busyUtilization = 0.85
 	// maxHoldTime bounds the hold. For that long after a refusal, one late round suffices, because the held callers return.
-	maxHoldTime = 900 * time.Millisecond
+	maxHoldTime = 750 * time.Millisecond
 	// probeInterval separates the end of a probe from the next.
 	probeInterval = 5 * time.Millisecond
 )
