@@ -69,7 +69,11 @@ The tables of the 45 nodes fit the page cache, so this does not explain their sp
 
 With tables of 4.5 times the budget outside the page cache, the successor's p99 was 300 to 500 ms for four seconds. `DB.Get` skips the last level's Bloom filter, and a shard used it until its 256th miss.
 So 167 shards read 43,000 cold blocks for tokens that did not exist. A shard now switches at its first miss, and back after 16 hits. In a test, 200 absent keys took under 30 reads instead of 220.
-The successor then read 60 to 80 MB/s from its first second on.
+The successor then read 60 to 80 MB/s from its first second on. On an idle host, with five nodes and tables of 9.7 budgets, the p99 was 358 ms in the second of the kill, and 10 ms in the next.
+In the 42 s before the kill, the seconds' p99 had crept from 6 to 9 ms. The run was too short to show where that ends.
+
+A single node of 54 GB was ready 1.0 s after its start, with 357 MB of log to replay. Only the guest's page cache was cold. The load had continued
+meanwhile, and 19,622 of its requests failed in the following seconds, while the node worked off that backlog.
 
 ## Wrong guesses
 
