@@ -171,7 +171,7 @@ func TestController_RefusesNothingBecauseOfStalledShards(t *testing.T) {
 }
 
 func TestController_KeepsGoodputWhileTheDiskOftenStalls(t *testing.T) {
-	for _, clientCount := range []int{1, 2000} {
+	for _, clientCount := range []int{1, 60, 2000} {
 		m := newNodeModel(clientCount)
 		m.commitDelay = 2 * time.Millisecond
 		m.runFor(3000, 50)
@@ -203,7 +203,7 @@ func TestController_LimitsSoonerIfOtherNodesLimitItsClients(t *testing.T) {
 // Fewer requests would not shorten such a commit.
 func TestController_KeepsGoodputAfterCommitsHaveBecomeSlow(t *testing.T) {
 	t.Parallel()
-	for _, clientCount := range []int{1, 2000} {
+	for _, clientCount := range []int{1, 60, 2000} {
 		m := newNodeModel(clientCount)
 		m.commitDelay = 2 * time.Millisecond
 		m.runFor(3000, 50)
@@ -223,7 +223,7 @@ func TestController_KeepsGoodputAfterCommitsHaveBecomeSlow(t *testing.T) {
 
 func TestController_KeepsGoodputOfAnOverloadBesideStalledShards(t *testing.T) {
 	t.Parallel()
-	for _, clientCount := range []int{1, 2000} {
+	for _, clientCount := range []int{1, 60, 2000} {
 		m := newNodeModel(clientCount)
 		m.stalledShardCount = modelShardCount / 10
 		m.runFor(3000, 50)
