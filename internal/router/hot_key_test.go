@@ -89,6 +89,8 @@ func TestDo_ServesOtherKeysOfTheShardOfAHotKey(t *testing.T) {
 		for index := range 200 {
 			message.Operations[0].Key = fmt.Appendf(nil, "other%d", index)
 			if keyspace.GetShard(keyspace.GetSlot(message.Operations[0].Key), servertest.ShardCount) == 1 {
+				// Without this delay, each write would take the credit that the previous one has just returned.
+				time.Sleep(5*time.Millisecond - time.Duration(time.Now().UnixNano())%(5*time.Millisecond) + time.Microsecond)
 				requireAppliedBy(t, 1, f.client.Do(t.Context(), message))
 			}
 		}
