@@ -52,6 +52,9 @@ func (s *Shard) admitTask(task *Task) *onelogv1.Response {
 	if kind == kindScan {
 		return nil
 	}
+	if task.Transaction != nil && task.Request.Step != nil {
+		return request.NewRefusal(0, request.NewInvalidError("a step for shard %d has a key of another shard", s.GetShard()))
+	}
 	rules, roomCount := task.getRules(), SharedTaskCount-load.taskCount
 	if rules.hasClientShare {
 		load.meanClientLoad += (float32(task.ClientLoad) - load.meanClientLoad) / loadSampleCount

@@ -95,3 +95,16 @@ func TestTransaction_ThatWaitsForAReservationIsReportedAtOnceAsNoLoad(t *testing
 	leader.StartTasks(testQuotaBytes)
 	require.Equal(t, 1, observer.waitCount)
 }
+
+func TestStep_WithAKeyOfAnotherShardIsInvalid(t *testing.T) {
+	for _, stepType := range []onelogv1.Step_Type{request.Prepare, request.Lock} {
+		g, leader := newLedGroup(t)
+		task, remote := &Task{Class: request.ClassParticipant}, &onelogv1.Operation{Type: request.Get, Key: []byte("in another shard")}
+		task.Initialize(1, 1000, &onelogv1.Request{
+			Step: &onelogv1.Step{Type: stepType, AttemptId: 1}, Operations: append(newTestTask("").Request.Operations, remote),
+		})
+		leader.SubmitTask(task)
+		leader.StartTasks(testQuotaBytes)
+		require.Equal(t, onelogv1.ErrorCode_ERROR_CODE_INVALID, g.requireResponse(request.NotApplied).Error.Code)
+	}
+}
