@@ -297,6 +297,7 @@ func (s *shard) retryCall(a attempt, source *link, response *onelogv1.Response, 
 		}
 		c.failureCount++
 	}
+	c.releaseCredit()
 	c.response = response
 	r.retryCount.Add(1)
 	switch {
@@ -332,7 +333,7 @@ func (s *shard) finishCall(c *call, response *onelogv1.Response) {
 	s.advanceWindow(c)
 	c.previous, c.next, c.isFinished, c.response = nil, nil, true, response
 	s.addOutstandingBytes(-c.getCost())
-	c.credits.addCalls(-1)
+	c.releaseCredit()
 
 	response.Id = c.callerID
 	if c.isUnknown {
