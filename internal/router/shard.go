@@ -297,7 +297,6 @@ func (s *shard) retryCall(a attempt, source *link, response *onelogv1.Response, 
 		}
 		c.failureCount++
 	}
-	c.releaseCredit()
 	c.response = response
 	r.retryCount.Add(1)
 	switch {
@@ -333,7 +332,7 @@ func (s *shard) finishCall(c *call, response *onelogv1.Response) {
 	s.advanceWindow(c)
 	c.previous, c.next, c.isFinished, c.response = nil, nil, true, response
 	s.addOutstandingBytes(-c.getCost())
-	c.releaseCredit()
+	c.credits.addCalls(-1)
 
 	response.Id = c.callerID
 	if c.isUnknown {

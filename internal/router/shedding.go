@@ -134,9 +134,3 @@ func (c *credits) addCalls(count int64) {
 		c.callCount.Add(count)
 	}
 }
-
-// releaseCredit precedes a call's first retry or its end. A call that retries for a failed shard must not exclude the other shards.
-func (c *call) releaseCredit() {
-	c.credits.addCalls(-1)
-	c.credits = nil
-}

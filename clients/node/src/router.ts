@@ -231,7 +231,6 @@ export class Router implements Listener {
     if (TRANSIENT_CODES.includes(failure.code)) {
       this.#retryCall(call, connection.node.id, failure, now);
     } else if (failure.code === ErrorCode.OVERLOADED && (call.isUnknown || this.#takeRetry(call, connection))) {
-      call.releaseCredit();
       call.lastError = failure;
       this.#delayed.set(call, now + getBackoff(call.overloadCount++, 10, 320));
     } else {
@@ -275,7 +274,6 @@ export class Router implements Listener {
         [shard.leaderId, shard.isLeaderless] = [this.#getNextReplica(shard, nodeId, now), true];
       }
     }
-    call.releaseCredit();
     call.lastError = failure;
     if (++call.failureCount <= 2) {
       this.#sendAttempt(call, now);
@@ -314,7 +312,9 @@ export class Router implements Listener {
   #finishCall(call: Call, response: kv.Response): void {
     this.#calls.delete(call);
     this.#outstandingSize -= call.encoded.length + CALL_OVERHEAD;
-    call.releaseCredit();
+    if (call.credits) {
+      call.credits.callCount--;
+    }
     if (call.sequence > 0) {
       call.shard.releaseSequence(call.sequence);
     }

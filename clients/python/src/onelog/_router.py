@@ -202,7 +202,6 @@ class Router:
         elif error.code == kv.ERROR_CODE_OVERLOADED and (call.is_unknown or self._take_retry(call, connection)):
             call.last_error, self._delayed[call] = error, now + get_backoff(call.overload_count, 0.01, 0.32)
             call.overload_count += 1
-            call.release_credit()
         else:
             call.is_unknown &= outcome != kv.OUTCOME_NOT_APPLIED or error.code not in _DEFINITE_CODES
             self._fail_call(call, error)
@@ -236,7 +235,6 @@ class Router:
             elif shard.leader_id == node_id:
                 self._is_routing_stale |= shard.is_leaderless
                 shard.leader_id, shard.is_leaderless = self._get_next_replica(shard, node_id, now), True
-        call.release_credit()
         call.last_error, call.failure_count = error, call.failure_count + 1
         if call.failure_count <= 2:
             self._send_attempt(call, now)
@@ -267,7 +265,8 @@ class Router:
     def _finish_call(self, call: Call, response: kv.Response) -> None:
         self._calls.remove(call)
         self._outstanding_size -= call.size + _CALL_OVERHEAD
-        call.release_credit()
+        if call.credits:
+            call.credits.call_count -= 1
         if call.sequence:
             call.shard.release_sequence(call.sequence)
         call.on_done(response)

@@ -277,7 +277,6 @@ final class Router {
     if (TRANSIENT_CODES.contains(error.getCode())) {
       retryCall(call, connection.node.id, error, now);
     } else if (error.getCode() == ErrorCode.ERROR_CODE_OVERLOADED && (call.isUnknown || takeRetry(call, connection))) {
-      call.releaseCredit();
       call.lastError = error;
       delayed.put(call, now + Timing.getBackoff(call.overloadCount++, 10, 320));
     } else {
@@ -321,7 +320,6 @@ final class Router {
         shard.isLeaderless = true;
       }
     }
-    call.releaseCredit();
     call.lastError = error;
     if (++call.failureCount <= 2) {
       sendAttempt(call, now);
@@ -365,7 +363,9 @@ final class Router {
   private void finishCall(Call call, Kv.Response response) {
     calls.remove(call);
     outstandingSize -= call.size + CALL_OVERHEAD;
-    call.releaseCredit();
+    if (call.credits != null) {
+      call.credits.callCount--;
+    }
     if (call.request.hasSession()) {
       call.shard.releaseSequence(call.request.getSessionOrBuilder().getSequence());
     }
