@@ -77,4 +77,5 @@ in which the machine does not look shared. Such a sample now spreads no load of 
 
 ## Open
 
-With the default of 65,536 requests in flight, a few waited until their timeout of 10 s while the median was 16 ms. That was before clients had windows, and was not measured again.
+With the default of 65,536 requests in flight, a few waited until their timeout of 10 s while the median was 16 ms. On ten nodes 0.1% did so too.
+The node had refused many for overload, which the client then repeats. The cause of their long wait is not known.
