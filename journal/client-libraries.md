@@ -62,3 +62,6 @@ A program without the library shows it: 256 threads each put a lock in a queue a
 Each call makes two to four context switches, which cost 42 to 70 µs of system time across the cores of a virtual machine, and 6 to 8 on one core. The guess that a chain of wakeups would avoid the queue at the
 interpreter's lock was wrong. Five times the HTTP rate is 15,000 calls/s, so that floor leaves no time for the library's 30 µs per call. Of those, about 18 build, encode and decode
 messages with Debian's `protobuf`; serializing each request only once would save about 2. A library must not pin its callers' threads, so the manual shows `submit` in groups, and pinning per process.
+
+That does not quite reach the target. On an idle host, groups of 1,024 made 4.0 and 5.0 times the HTTP rate, and on a busy one a sliding window of 1,024 made 4.7 to 4.9 in three runs.
+Of the 57 µs of CPU per `submit`, 7 are garbage collection and 4 the `Future`. A method that takes many transactions and creates no futures was not built.

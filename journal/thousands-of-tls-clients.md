@@ -15,6 +15,12 @@ the key exchange and the backoff.
 None of them. In a repeat, all but 13 writes had ended within about 3 s. The errors that the report kept said `too many open files`: the scenario ran all clients in one process with a limit
 of 20,000, and each client can keep a connection to all three remaining nodes. `bench/reconnect.sh` replaces the scenario, and runs the clients in four processes.
 
+With 9,800 clients at 27,800 writes/s on an idle host, its longest write took 560 ms, in one run. That is less than one node's limit of handshakes allows, so some clients
+had another connection already, or the leaders were on several nodes. The script does not check that. On a host with three times as many runnable threads as cores, it took 25 s, with errors.
+
+A paused leader of 2,000 clients cost 910, 412 and 494 ms, with 4,167, 727 and 1,084 new connections. The first fault was the worst in another run too (722 ms), when
+clients had only two connections. Which of those dials a write waited for was not traced.
+
 ## Not changed
 
 CPU µs per handshake with client certificates, both sides together, over loopback, in one run of 500 each on a busy host:
