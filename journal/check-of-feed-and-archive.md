@@ -51,8 +51,10 @@ With 2.7 million changes of 1,500 shards on nine nodes, and `grep` behind the pi
 A third of the nodes' CPU is then `ReadRanges`, which decodes a shard's whole table of locations in each call. That is spread over the source nodes, and was left.
 A pipe of 1 MiB changed nothing. With 45 nodes the rate rose from 606,000-634,000 to 779,000-826,000 changes/s. All sources share one disk there, and a first pass takes up to twice as long as a repeat, so
 the reads may be the limit. Commit `31c27dd8` therefore loaded the next part of the file ahead. On a machine with other load, that was no faster (2.9-4.6 s against 2.3-3.1 s for 2.1 million changes), and it was removed.
+That guess was wrong: on a quiet host, the first pass reached 889,000-1,051,000 changes/s, and its repeat 974,000-1,103,000.
 
 The cost for writes could not be isolated on 45 nodes, whose p99 was 23 ms, 94 ms and 8 s before any reader. The first run's median of the p99 of each second was 22.9 ms before, 32.4 with the consumer and 22.1 with the archive too.
+On 10 nodes of a quiet host, the p99 with both was 0.73, 1.78 and 2.19 times that before, and that median 1.36, 1.24 and 0.90 times. The phases of 5 s are too short to separate the readers from single stalls.
 
 ## A replay that grows with the fleet
 
