@@ -31,4 +31,4 @@ One Go client overloaded the cluster with increments of two keys, and then two n
   The node then held 14.7 MB of requests, so the likely cause is the connection's share of that memory. This is not fixed.
 - With timeouts of 20 s, three times the capacity got no credits for 7 s in one run, and waited for about 4 s in the client's and the node's queues.
 - In one run, 269 of 512 final counters were outside the bounds from the outcomes. The checker then took a failed get for 0, and its details were not kept.
-  Once it repeated failed gets, 20 runs had no violation, and one of them had gets that were shed. So that is the likely cause.
+  Once it repeated failed gets, 17 runs had no violation, and one of them had gets that were shed. So that is the likely cause.
