@@ -44,7 +44,7 @@ func startProcess(command []string, logFile string, variables ...string) (*proce
 	child.Stdout, child.Stderr = output, output
 	// The shell may have the certificates of an operator, or of an earlier local cluster.
 	inherited := slices.DeleteFunc(os.Environ(), func(variable string) bool { return strings.HasPrefix(variable, "ONELOG_TLS_") })
-	child.Env = append(inherited, variables...)
+	child.Env = slices.Concat(inherited, variables)
 	child.SysProcAttr = newProcessAttributes()
 	p := &process{exited: make(chan struct{})}
 	started := make(chan error)
