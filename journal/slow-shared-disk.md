@@ -53,4 +53,7 @@ A and B did not suffice, because the first node at its limit sets the rate. Its 
 
 With A, B and C, one run of `services` on 45 nodes had no transfer and no election, and 72,000 to 80,000 writes/s while the disk was slow and 5 cores were stolen. Its p99 was still 6.5 s, because a client repeats a throttled write until its deadline.
 
+Two runs with D had 15 to 19 of 32 cores stolen, and so never reached the disk's limit. One made 103,000 writes/s at a p99 of 754 ms, with refusals but no timeout and no transfer. The other, the first on its machine,
+made 38,000, with 197 transfers and 2 elections: its nodes logged silent peers and stalled logs. D is therefore measured only in the simulation.
+
 The price of C is that a leader whose table volume alone is slow, but works, keeps its shards. A slow log or slow reads still [make a node yield](slow-nodes.md).
