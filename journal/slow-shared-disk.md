@@ -33,6 +33,9 @@ So the disk takes about 8.5 GB of distinct blocks at any rate, and then about 36
 At 250,000 writes/s that is 990 MB/s, so **this disk bounds the load at about 90,000 writes/s**, and the runs delivered 84,000 to 98,000 while it was slow. No tuning closes that gap: the log's values alone are 360 MB/s.
 A log of 64 MiB per node would stay within the 8.5 GB, but the flushes alone are 340 MB/s, and it would flush four times as often and compact within the run. It was not built.
 
+The limit belongs to that machine. Another one with 32 vCPUs took 870 MB/s from `13e481ad` for 35 s. With about 2 cores used by other work, it made 184,000 of 250,000 writes/s at a p50 of 32 and a p99 of 125 ms,
+with 447,000 refusals and no change of leader. It had 26 cores busy, so it was [bound by CPU](services-on-one-host.md).
+
 **Wrong guess:** that zero fill and padding were a large part. They are 3%, because frames are large under load.
 
 ## The transfers
