@@ -156,6 +156,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | testing | [Review of the fault tests, the gate and the seams since 9b471f3](review-of-fault-tests-and-seams.md) | current |
 | testing | [What the simulation found](simulation-findings.md) | current |
 | testing | [Simulation seeds: exact replay, and the seeds that have failed](simulation-seeds.md) | current |
+| testing | [Two failures in 2,500 fresh fault seeds](two-failed-fault-seeds.md) | current |
 | testing | [The test of a repeated vote intercepted another sync](vote-test-intercepts-other-sync.md) | current |
 
 ## Bugs
