@@ -52,6 +52,9 @@ Three changes followed, which were not measured apart.
 - The lowest latency rose by 1 ms per 100 ms, and so followed the queue: a target of 16 ms had become 33. It no longer rises under credits.
 - With 2,000 clients a node alternated between idle rounds and long queues. The pause was a multiple of the request's own latency, as in Swift, and is now one of the target.
 
+On `dc2f3523`, with a fixed base latency and a pause equal to a target of 18 ms, one run each had 129% and a p99 of 144 ms from 1 client, 73% and 87 ms from 60,
+and 55% and 326 ms from 2,000. That tuning lowered the goodput with the p99. Its parts were not measured apart.
+
 ## Wrong guesses
 
 "Model" is that of `internal/admission/controller_test.go`.
