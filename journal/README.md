@@ -135,6 +135,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | performance | [What bounds `services` on one host before its disk does](services-on-one-host.md) | current |
 | performance | [Why the p99 rises after the first minutes](table-writes.md) | current |
 | performance | [Spikes of 50 to 95 ms](tail-spikes.md) | current |
+| performance | [Thirty minutes of the main job](thirty-minutes.md) | current |
 | performance | [Where the time goes at full size](where-the-time-goes.md) | current |
 | performance | [Where the write path's CPU goes](write-path-cpu.md) | current |
 | transactions | [What a transfer costs in the state machine, and five defects](cost-and-defects-of-intents.md) | current |
