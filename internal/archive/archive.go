@@ -6,9 +6,10 @@
 // segment that ends at a cut is a further restore point of that manifest. A backup is an archive with one manifest.
 //
 // Invariants:
-//   - No object changes. A snapshot has a random name. Segments and manifests are created exclusively, segment n+1 by
-//     a writer that has read or written segment n, and a manifest by the writer of its last segment. So concurrent
-//     writers continue one sequence, and need neither a lock nor a clock.
+//   - No object but the end marker changes. A snapshot has a random name. Segments and manifests are created exclusively,
+//     each under a name that follows from its predecessor, and a manifest by the writer of its last segment. So concurrent
+//     writers continue one sequence of each, and need neither a lock nor a clock.
+//   - Each snapshot of a manifest is that of the previous manifest, or has a higher FirstSegment.
 //   - An object is durable before any other one names it. Prune deletes manifests first.
 //   - A snapshot is valid for a segment if that has its history number, and a LogRange that began before the
 //     snapshot did. All its later entries are then in the segments from ShardFile.FirstSegment on.

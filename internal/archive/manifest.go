@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-// firstManifestName is the name of an archive's first manifest. A later one adds its last segment to it.
+// firstManifestName is the name of an archive's first manifest. A later one adds the segment that follows its predecessor.
 const firstManifestName = "MANIFEST"
 
 var manifestNamePattern = regexp.MustCompile(`^` + firstManifestName + `(-\d{12})?$`)
@@ -37,6 +37,8 @@ type Manifest struct {
 	// FollowsGap is set if the log of a shard does not continue that of the previous manifest.
 	FollowsGap  bool `json:"follows_gap,omitempty"`
 	IsEncrypted bool `json:"is_encrypted,omitempty"`
+	// HasEndMarker tells that the archive had an end marker before it had this manifest.
+	HasEndMarker bool `json:"has_end_marker,omitempty"`
 
 	// name is empty until the manifest is stored.
 	name string
@@ -62,15 +64,15 @@ func (m *Manifest) GetFirstSegment() uint64 {
 	return first
 }
 
-// CreateManifest completes a backup. isFirst tells that the archive has no other manifest.
-func (a *Archive) CreateManifest(ctx context.Context, manifest *Manifest, isFirst bool) error {
+// CreateManifest completes a backup. previous is nil for an archive's first. It returns ErrConflict if previous has another successor.
+func (a *Archive) CreateManifest(ctx context.Context, manifest, previous *Manifest) error {
 	// An older release refuses the backup by the version of this envelope.
 	name, version := firstManifestName, manifest.GetFormatVersion()
 	if manifest.IsEncrypted = a.IsEncrypted(); manifest.Shards[0].Name != "" {
 		version = max(version, FirstFormatVersion)
 	}
-	if !isFirst {
-		name += "-" + formatSequence(manifest.LastSegment)
+	if previous != nil {
+		name += "-" + formatSequence(previous.LastSegment+1)
 	}
 	return a.createJSON(ctx, name, version, manifest)
 }
@@ -93,15 +95,6 @@ func (a *Archive) requireManifests(ctx context.Context) ([]string, error) {
 		err = a.newDamageError(firstManifestName, errors.New("it does not exist, so no backup has finished here"))
 	}
 	return names, err
-}
-
-// ReadNewestManifest fails if there is no manifest.
-func (a *Archive) ReadNewestManifest(ctx context.Context) (*Manifest, error) {
-	names, err := a.requireManifests(ctx)
-	if err != nil {
-		return nil, err
-	}
-	return a.ReadManifest(ctx, names[len(names)-1])
 }
 
 // ReadManifest checks a manifest, and none of its objects.

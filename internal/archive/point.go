@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,25 +63,24 @@ func adviseOlderManifest(err error, hasOlderManifest bool) string {
 }
 
 // findSpanEnd returns the last segment that may have a restore point of manifest. next follows it, or is nil.
-func (a *Archive) findSpanEnd(ctx context.Context, manifest, next *Manifest) (uint64, error) {
+func (a *Archive) findSpanEnd(ctx context.Context, manifest, next *Manifest) (LogEnd, error) {
 	switch {
 	case manifest.LastSegment == 0:
-		return 0, nil
+		return LogEnd{}, nil
 	case next != nil:
-		return next.LastSegment, nil
+		return LogEnd{LastSegment: next.LastSegment}, nil
 	}
-	return a.FindLastSegment(ctx, manifest.LastSegment)
+	return a.FindLogEnd(ctx, manifest)
 }
 
 // searchPoints is a binary search, because the times of one manifest's restore points do not decrease.
 func (a *Archive) searchPoints(ctx context.Context, manifest, next *Manifest, until time.Time) (*Manifest, error) {
-	high, err := a.findSpanEnd(ctx, manifest, next)
+	end, err := a.findSpanEnd(ctx, manifest, next)
 	if err != nil {
 		return nil, err
 	}
 	// point is the newest one up to segment low. obstacle is why no later one than that of segment high is known.
-	low, point := manifest.LastSegment, manifest
-	var obstacle error
+	low, high, point, obstacle := manifest.LastSegment, end.LastSegment, manifest, end.Damage
 	if next != nil && next.FollowsGap {
 		obstacle = fmt.Errorf("the log of %s has a gap, after which its next restore point is at %s", a.location, FormatTime(next.CutTime))
 	}
@@ -139,9 +139,9 @@ func (a *Archive) ListSpans(ctx context.Context) ([]Span, error) {
 		}
 		spans[index] = Span{manifest, manifest}
 		end, err := a.findSpanEnd(ctx, manifest, next)
-		if err == nil && end > manifest.LastSegment {
+		if err = cmp.Or(err, end.Damage); err == nil && end.LastSegment > manifest.LastSegment {
 			var header *nodev1.SegmentHeader
-			header, err = a.ReadHeader(ctx, manifest.ArchiveID, end)
+			header, err = a.ReadHeader(ctx, manifest.ArchiveID, end.LastSegment)
 			spans[index].Last = manifest.AdvancePoint(header)
 		}
 		if err != nil {

@@ -44,14 +44,7 @@ func (a *Archive) Prune(ctx context.Context, keepTime time.Time) (result PruneRe
 	})
 }
 
-// mayBeNamedAfter reports whether a later manifest may name a snapshot that m does not. A writer can take over while its
-// predecessor still creates m, and then has snapshots as old as m's. Only one writer can create the first manifest.
-func (m *Manifest) mayBeNamedAfter(shardIndex, firstSegment uint64) bool {
-	ownSegment := m.Shards[shardIndex].FirstSegment
-	return firstSegment > ownSegment || firstSegment == ownSegment && m.name != firstManifestName
-}
-
-// listUnusedObjects omits the snapshots that a writer may yet name, although it has not seen the newer manifests.
+// listUnusedObjects omits the snapshots that a writer may yet name: those that began after the newest manifest's.
 func (a *Archive) listUnusedObjects(ctx context.Context, manifests []*Manifest) (unused []objectstore.Object, _ error) {
 	newest := manifests[len(manifests)-1]
 	firstSegment, usedNames := newest.LastSegment, make(map[string]bool)
@@ -73,8 +66,7 @@ func (a *Archive) listUnusedObjects(ctx context.Context, manifests []*Manifest) 
 		if usedNames[match[0]] {
 			return !strings.HasSuffix(object.Name, descriptionSuffix)
 		}
-		index, sequence := parseSequence(match[1])-1, parseSequence(match[2])
-		return slices.ContainsFunc(manifests, func(manifest *Manifest) bool { return manifest.mayBeNamedAfter(index, sequence) })
+		return parseSequence(match[2]) > newest.Shards[parseSequence(match[1])-1].FirstSegment
 	})
 	segments, err := a.store.List(ctx, segmentPrefix, "")
 	for _, object := range segments {

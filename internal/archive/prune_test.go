@@ -1,33 +1,36 @@
 package archive
 
 import (
-	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-// Two writers have each copied the shard from segment 14 on. The successor loaded the first manifest, and names its own copy next.
-func TestListUnusedObjects_OmitsTheSnapshotOfAWriterThatMissedTheNewestManifest(t *testing.T) {
-	opened := openArchive(t, t.TempDir(), Keys{})
-	_, err := opened.CreateLabel(t.Context(), 1)
-	require.NoError(t, err)
+// Two writers know the first manifest. The one that is late would name a snapshot that the prune has deleted.
+func TestPrune_KeepsEverySnapshotThatAFurtherManifestCanName(t *testing.T) {
+	ctx, opened := t.Context(), openArchive(t, t.TempDir(), Keys{})
 	createSnapshot := func(firstSegment uint64) ShardFile {
 		file := NewShardFile(1, firstSegment)
-		require.NoError(t, opened.store.CreateExclusive(t.Context(), file.Name, []byte("snapshot")))
+		require.NoError(t, opened.store.CreateExclusive(ctx, file.Name, []byte("snapshot")))
 		return file
 	}
-	newManifest := func(name string, file ShardFile) *Manifest {
-		return &Manifest{name: name, LastSegment: file.FirstSegment, Shards: []ShardFile{file}}
+	newManifest := func(lastSegment uint64, file ShardFile) *Manifest {
+		return &Manifest{LastSegment: lastSegment, Shards: []ShardFile{file}}
 	}
-	first := newManifest(firstManifestName, createSnapshot(2))
-	newest := newManifest(fmt.Sprint(firstManifestName, "-", formatSequence(14)), createSnapshot(14))
-	abandoned := createSnapshot(2)
-	createSnapshot(13)
-	createSnapshot(14)
+	first, second := newManifest(2, createSnapshot(2)), newManifest(14, createSnapshot(14))
+	abandoned, next := createSnapshot(14), createSnapshot(15)
+	require.NoError(t, opened.CreateManifest(ctx, first, nil))
+	require.NoError(t, opened.CreateManifest(ctx, second, first))
 
-	unused, err := opened.listUnusedObjects(t.Context(), []*Manifest{first, newest})
+	result, err := opened.Prune(ctx, time.Now())
 	require.NoError(t, err)
-	require.Len(t, unused, 1)
-	require.Equal(t, abandoned.Name, unused[0].Name)
+	require.Equal(t, 1, result.BackupCount)
+	_, sizes, err := opened.ListSnapshots(ctx)
+	require.NoError(t, err)
+	require.Equal(t, map[string]uint64{second.Shards[0].Name: 8, next.Name: 8}, sizes)
+	for _, deleted := range []ShardFile{first.Shards[0], abandoned} {
+		require.ErrorIs(t, opened.CreateManifest(ctx, newManifest(16, deleted), first), ErrConflict, deleted.Name)
+	}
+	require.NoError(t, opened.CreateManifest(ctx, newManifest(16, next), second))
 }

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -76,16 +75,18 @@ func (a *archiver) loadState(ctx context.Context) (err error) {
 		if err != nil {
 			return err
 		}
-		var lastSegment uint64
-		if len(names) > 0 {
-			if a.manifest, err = a.archive.ReadManifest(ctx, names[len(names)-1]); err != nil {
-				return err
-			}
-			lastSegment = a.manifest.LastSegment
+		var end archive.LogEnd
+		if len(names) == 0 {
+			end.LastSegment, err = a.archive.FindLastSegment(ctx, 0)
+		} else if a.manifest, err = a.archive.ReadManifest(ctx, names[len(names)-1]); err == nil {
 			copy(a.files, a.manifest.Shards)
+			end, err = a.archive.FindLogEnd(ctx, a.manifest)
 		}
-		if lastSegment, err = a.archive.FindLastSegment(ctx, lastSegment); err == nil && lastSegment > 0 {
-			a.header, err = a.archive.ReadHeader(ctx, a.label.ArchiveID, lastSegment)
+		if err == nil && end.Damage != nil {
+			a.directory.getLogger().Error("the archive may have lost its last restore points, and continues after the remaining ones", "error", end.Damage.Error())
+		}
+		if err == nil && end.LastSegment > 0 {
+			a.header, err = a.archive.ReadHeader(ctx, a.label.ArchiveID, end.LastSegment)
 		}
 		return err
 	})
@@ -143,11 +144,22 @@ func (a *archiver) createSegment(ctx context.Context, segment archive.Segment) e
 	if err != nil {
 		return err
 	}
+	err = retryStoreCall(ctx, func(ctx context.Context) error { return a.archive.CreateSegment(ctx, segment.Header.Sequence, data) })
+	if err != nil {
+		return err
+	}
+	return retryStoreCall(ctx, func(ctx context.Context) error {
+		return a.archive.WriteEndMarker(ctx, a.label.ArchiveID, segment.Header.Sequence)
+	})
+}
+
+// retryStoreCall bounds each attempt by a timeout that begins at minSegmentTimeout.
+func retryStoreCall(ctx context.Context, call func(context.Context) error) error {
 	timeout := minSegmentTimeout
 	return cluster.Retry(ctx, func() error {
 		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		err := a.archive.CreateSegment(attemptCtx, segment.Header.Sequence, data)
+		err := call(attemptCtx)
 		if attemptCtx.Err() != nil {
 			timeout *= 2
 		}
@@ -212,14 +224,11 @@ func (a *archiver) storeSegment(ctx context.Context, segment sealedSegment) erro
 }
 
 func (a *archiver) createManifest(ctx context.Context, files []archive.ShardFile, cutTime time.Time, followsGap bool) error {
-	if err := a.checkNewestManifest(ctx); err != nil {
-		return err
-	}
 	manifest := newManifest(a.client.GetTopology())
-	manifest.Shards, manifest.EndTime, manifest.CutTime = files, time.Now().UTC(), cutTime
+	manifest.Shards, manifest.EndTime, manifest.CutTime, manifest.HasEndMarker = files, time.Now().UTC(), cutTime, true
 	manifest.ArchiveID, manifest.LastSegment, manifest.FollowsGap = a.label.ArchiveID, a.header.Sequence, followsGap
 	manifest.StartTime = slices.MinFunc(files, func(a, b archive.ShardFile) int { return a.StartTime.Compare(b.StartTime) }).StartTime
-	if err := cluster.Retry(ctx, func() error { return a.archive.CreateManifest(ctx, manifest, a.manifest == nil) }); err != nil {
+	if err := cluster.Retry(ctx, func() error { return a.archive.CreateManifest(ctx, manifest, a.manifest) }); err != nil {
 		return err
 	}
 	a.mutex.Lock()
@@ -231,22 +240,6 @@ func (a *archiver) createManifest(ctx context.Context, files []archive.ShardFile
 	a.directory.getLogger().Info("a backup is complete", "restore_point", archive.FormatTime(cutTime), "follows_gap", followsGap)
 	wakeup.Signal(a.needsPrune)
 	return nil
-}
-
-// checkNewestManifest fails if a predecessor has created a manifest since loadState. A prune may then have deleted some of files.
-func (a *archiver) checkNewestManifest(ctx context.Context) error {
-	if a.manifest == nil {
-		return nil
-	}
-	var newest *archive.Manifest
-	err := cluster.Retry(ctx, func() (err error) {
-		newest, err = a.archive.ReadNewestManifest(ctx)
-		return err
-	})
-	if err == nil && newest.LastSegment != a.manifest.LastSegment {
-		return fmt.Errorf("the newest manifest is that of segment %d, expected %d: another process has created it", newest.LastSegment, a.manifest.LastSegment)
-	}
-	return err
 }
 
 // getPointTime returns the time of the newest restore point, or the zero value.

@@ -101,7 +101,7 @@ func CreateWithSubstitutes(ctx context.Context, client *cluster.Client, director
 	}
 	err = cluster.ForEachShard(ctx, listDataShards(len(manifest.Shards)), getSender, cluster.MaxReadsPerNode, onProgress, copyShard)
 	if manifest.EndTime = time.Now().UTC(); err == nil {
-		err = cluster.Retry(ctx, func() error { return destination.CreateManifest(ctx, manifest, true) })
+		err = cluster.Retry(ctx, func() error { return destination.CreateManifest(ctx, manifest, nil) })
 	}
 	if err != nil {
 		return nil, fmt.Errorf("backup in %s is incomplete: %w", directory.Path, err)

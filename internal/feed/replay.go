@@ -18,7 +18,8 @@ func Replay(ctx context.Context, source backup.Directory, consumer Consumer, sin
 	if !until.IsZero() && until.Before(since) {
 		return newFailure(CodeInvalid, "the end %s is before the start %s", archive.FormatTime(until), archive.FormatTime(since))
 	}
-	manifest, first, err := source.FindCut(ctx, since)
+	// The archive's end is also found without until, because it may be damaged.
+	manifest, last, err := source.FindCut(ctx, until)
 	if err != nil {
 		return err
 	}
@@ -27,6 +28,10 @@ func Replay(ctx context.Context, source backup.Directory, consumer Consumer, sin
 		return err
 	}
 	if consumer.Request.Cursor == "" {
+		_, first, err := source.FindCut(ctx, since)
+		if err != nil {
+			return err
+		}
 		s.moveToCut(first.Positions)
 	}
 	reader, err := source.OpenLog(ctx, s.cursor.listPositions())
@@ -35,10 +40,6 @@ func Replay(ctx context.Context, source backup.Directory, consumer Consumer, sin
 	}
 	defer reader.Close()
 	if !until.IsZero() {
-		_, last, err := source.FindCut(ctx, until)
-		if err != nil {
-			return err
-		}
 		until = time.UnixMilli(int64(last.ClusterTimeMs))
 		if s.cursor.hasReached(last.Positions) {
 			return s.sendBatch(nil, nil)

@@ -43,21 +43,25 @@ func (r *Reader) EndRetention(ctx context.Context) {
 }
 
 // renewRetention addresses every replica, because any may become the source. A failure only risks ErrTruncated.
+// The first call for a shard outlasts ctx, because the caller may stop as soon as it has stored that position.
 func (r *Reader) renewRetention(ctx context.Context) {
 	for {
-		// A hung node must not delay the next call to the others.
-		topology := r.client.GetTopology()
-		indexesByNode := r.groupRetainedIndexes(topology)
-		r.group.Go(func() { r.sendRetention(ctx, topology, indexesByNode) })
-		if clock.Sleep(ctx, minRetentionInterval) != nil {
-			return
-		}
+		callCtx := context.WithoutCancel(ctx)
 		select {
 		case <-r.retainsNewShard:
 		case <-time.After(retentionInterval):
+			callCtx = ctx
 		case <-ctx.Done():
-			return
+			if len(r.retainsNewShard) == 0 {
+				return
+			}
+			<-r.retainsNewShard
 		}
+		// A hung node must not delay the next call to the others.
+		topology := r.client.GetTopology()
+		indexesByNode := r.groupRetainedIndexes(topology)
+		r.group.Go(func() { r.sendRetention(callCtx, topology, indexesByNode) })
+		_ = clock.Sleep(ctx, minRetentionInterval)
 	}
 }
 

@@ -30,6 +30,21 @@ var archiveMutations = []mutation{
 		tests:        []testName{{"internal/testkit/sim", "TestFindPoint_ReportsAMissingSegmentAndOffersThePointBeforeIt"}},
 	},
 	{
+		name:         "restore_skips_missing_last_segments",
+		replacements: []replacement{{"internal/archive/end.go", "end.LastSegment < marker.LastSegment", "false"}},
+		tests:        []testName{{"internal/testkit/sim", "TestFindPoint_ReportsMissingLastSegmentsUntilAWriterHasContinued"}},
+	},
+	{
+		name:         "manifest_has_two_successors",
+		replacements: []replacement{{"internal/archive/manifest.go", "formatSequence(previous.LastSegment+1)", "formatSequence(manifest.LastSegment)"}},
+		tests:        []testName{{"internal/testkit/sim", "TestArchive_NamesNoPrunedSnapshotAfterItHasMissedAManifest"}},
+	},
+	{
+		name:         "reader_cancels_first_retention",
+		replacements: []replacement{{"internal/logreader/retention.go", "callCtx := context.WithoutCancel(ctx)", "callCtx := ctx"}},
+		tests:        []testName{{"internal/testkit/sim", "TestReader_RetainsItsPositionsIfItIsClosedAtOnce"}},
+	},
+	{
 		name:         "archive_waits_for_hung_publisher",
 		replacements: []replacement{{"internal/logreader/watcher.go", "= 4 * heartbeatInterval,", "= 40 * heartbeatInterval,"}},
 		tests:        []testName{{"internal/testkit/sim", "TestArchive_HasARecentPointWhileAnyOneNodeHangs"}},

@@ -65,12 +65,19 @@ func (d directoryStore) Create(_ context.Context, name string, write func(io.Wri
 	return d.createFile(name, write, d.fs.Rename)
 }
 
-func (d directoryStore) CreateExclusive(_ context.Context, name string, data []byte) error {
-	writeData := func(output io.Writer) error {
+func newDataWriter(data []byte) func(io.Writer) error {
+	return func(output io.Writer) error {
 		_, err := bytes.NewReader(data).WriteTo(output)
 		return err
 	}
-	return d.createFile(name, writeData, func(temporaryPath, finalPath string) error {
+}
+
+func (d directoryStore) Replace(ctx context.Context, name string, data []byte) error {
+	return d.Create(ctx, name, newDataWriter(data))
+}
+
+func (d directoryStore) CreateExclusive(_ context.Context, name string, data []byte) error {
+	return d.createFile(name, newDataWriter(data), func(temporaryPath, finalPath string) error {
 		err := d.fs.Link(temporaryPath, finalPath)
 		if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, os.ErrPermission) {
 			// A file system without hard links excludes only the calls that do not overlap.

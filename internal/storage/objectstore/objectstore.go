@@ -29,6 +29,8 @@ type Store interface {
 	Create(ctx context.Context, name string, write func(io.Writer) error) error
 	// CreateExclusive returns ErrExists instead of replacing an object. Of concurrent calls, one succeeds.
 	CreateExclusive(ctx context.Context, name string, data []byte) error
+	// Replace is Create for a small object, in one request.
+	Replace(ctx context.Context, name string, data []byte) error
 	// Open returns an error that wraps os.ErrNotExist for an absent object.
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 	// OpenRange is Open for size bytes at offset, or those of them that the object has. size is positive.

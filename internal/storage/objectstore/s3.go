@@ -77,9 +77,18 @@ func (b *bucketStore) Create(ctx context.Context, name string, write func(io.Wri
 	return <-uploaded
 }
 
+func (b *bucketStore) Replace(ctx context.Context, name string, data []byte) error {
+	return b.putObject(ctx, name, data, minio.PutObjectOptions{})
+}
+
 func (b *bucketStore) CreateExclusive(ctx context.Context, name string, data []byte) error {
-	options := minio.PutObjectOptions{DisableMultipart: true, SendContentMd5: true}
+	var options minio.PutObjectOptions
 	options.SetMatchETagExcept("*")
+	return b.putObject(ctx, name, data, options)
+}
+
+func (b *bucketStore) putObject(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
+	options.DisableMultipart, options.SendContentMd5 = true, true
 	_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
 	return b.convertError("create", name, err)
 }

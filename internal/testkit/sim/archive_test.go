@@ -9,11 +9,13 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -21,11 +23,14 @@ import (
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/feed"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/logreader"
+	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 // maxPointAge is the promised bound on the data at risk.
@@ -434,6 +439,48 @@ func TestFindPoint_ReportsAMissingSegmentAndOffersThePointBeforeIt(t *testing.T)
 	})
 }
 
+func TestFindPoint_ReportsMissingLastSegmentsUntilAWriterHasContinued(t *testing.T) {
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		key, directory := s.getKey(testedShard, "key"), newBackupDirectory()
+		run := s.startArchive(directory, backup.ArchiveOptions{})
+		remainingTime := run.waitForPoint(maxPointAge)
+		s.applyOnAny(newPut(key, "late"), s.nodes...)
+		lostTime := run.waitForPoint(maxPointAge)
+		run.stop()
+		opened, remaining, err := directory.FindPoint(s.ctx, remainingTime)
+		require.NoError(s.t, err)
+		lastSegment, err := opened.FindLastSegment(s.ctx, 0)
+		require.NoError(s.t, err)
+		for sequence := remaining.LastSegment + 1; sequence <= lastSegment; sequence++ {
+			require.NoError(s.t, directory.FS.Remove(fmt.Sprintf("/log/%012d", sequence)))
+		}
+		requireDamage := func(name string) {
+			for _, until := range []time.Time{{}, lostTime} {
+				_, _, err := directory.FindPoint(s.ctx, until)
+				require.ErrorIs(s.t, err, archive.ErrDamaged)
+				require.ErrorContains(s.t, err, name)
+				require.ErrorContains(s.t, err, "--until "+archive.FormatTime(remainingTime))
+			}
+			_, err := backup.Verify(s.ctx, directory, nil)
+			require.ErrorContains(s.t, err, name)
+			consumer := feed.Consumer{Request: &onelogv1.ChangesRequest{}, Send: func(*onelogv1.ChangeBatch) error { return nil }}
+			require.ErrorContains(s.t, feed.Replay(s.ctx, directory, consumer, remainingTime, time.Time{}), name)
+			require.NoError(s.t, feed.Replay(s.ctx, directory, consumer, remainingTime, remainingTime))
+			require.NotContains(s.t, s.readDataRecords(directory, remainingTime), string(key))
+		}
+		requireDamage(fmt.Sprintf("/log/%012d", remaining.LastSegment+1))
+		require.NoError(s.t, directory.FS.Remove("/END"))
+		requireDamage("/END")
+
+		run = s.startArchive(directory, backup.ArchiveOptions{})
+		defer run.stop()
+		run.waitForPoint(recoveryTimeout)
+		require.Equal(s.t, "late", s.readDataRecords(directory, time.Time{})[string(key)])
+		_, err = backup.Verify(s.ctx, directory, nil)
+		require.NoError(s.t, err)
+	})
+}
+
 func TestWriteSnapshot_RefusesEveryLocationButAnArchiveOfItsClusterBelowItsSetting(t *testing.T) {
 	options := newOptions()
 	directory := options.shareArchive()
@@ -516,7 +563,21 @@ func TestArchive_SelectsPointsByTheirTimeAfterClusterTimeIsSetBack(t *testing.T)
 	})
 }
 
+// manifestHookFS calls onManifest before it creates the temporary file of a manifest.
+type manifestHookFS struct {
+	disk.FS
+	onManifest func()
+}
+
+func (fs manifestHookFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.Contains(name, "MANIFEST") {
+		fs.onManifest()
+	}
+	return fs.FS.Create(name, category)
+}
+
 // A writer takes over while its predecessor still creates a manifest, and a prune then deletes the snapshots of the one before.
+// Both happen after the writer's last read, when it begins to create its own manifest.
 func TestArchive_NamesNoPrunedSnapshotAfterItHasMissedAManifest(t *testing.T) {
 	runIdleCluster(t, newOptions(), func(s *simulation) {
 		directory := newBackupDirectory()
@@ -535,19 +596,23 @@ func TestArchive_NamesNoPrunedSnapshotAfterItHasMissedAManifest(t *testing.T) {
 		waitForManifests(2)
 		predecessor.stop()
 		require.NoError(s.t, directory.FS.Rename("/"+names[1], "/delayed"))
-		successor := s.startArchive(directory, backup.ArchiveOptions{})
+		delayedName, hooked := names[1], directory
+		var isPruned atomic.Bool
+		hooked.FS = manifestHookFS{directory.FS, sync.OnceFunc(func() {
+			assert.NoError(s.t, directory.FS.Rename("/delayed", "/"+delayedName))
+			result, err := opened.Prune(s.ctx, time.Now().Add(time.Hour))
+			isPruned.Store(assert.NoError(s.t, err) && result.BackupCount == 1)
+		})}
+		successor := s.startArchive(hooked, backup.ArchiveOptions{})
 		defer successor.stop()
 		successor.waitForPoint(maxPointAge)
-		require.NoError(s.t, directory.FS.Rename("/delayed", "/"+names[1]))
-		result, err := opened.Prune(s.ctx, time.Now())
-		require.NoError(s.t, err)
-		require.Equal(s.t, 1, result.BackupCount)
 
 		// A step back of cluster time needs a new manifest, and no new snapshot.
 		s.acceptClocks(time.Minute)
 		time.Sleep(2 * time.Second)
 		s.acceptClocks(0)
 		waitForManifests(2)
+		require.True(s.t, isPruned.Load())
 		_, err = backup.Verify(s.ctx, directory, nil)
 		require.NoError(s.t, err)
 	})

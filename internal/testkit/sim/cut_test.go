@@ -519,7 +519,7 @@ func TestBackup_ResumesAndRepeatsOnlyASnapshotWhoseLogIsLost(t *testing.T) {
 				names, err := directory.FS.List(directory.Path)
 				require.NoError(s.t, err)
 				slices.Sort(names)
-				require.Regexp(s.t, `^ARCHIVE MANIFEST log shard-00001-\S+\.snapshot shard-00002-\S+\.snapshot$`, strings.Join(names, " "))
+				require.Regexp(s.t, `^ARCHIVE END MANIFEST log shard-00001-\S+\.snapshot shard-00002-\S+\.snapshot$`, strings.Join(names, " "))
 			})
 		})
 	}

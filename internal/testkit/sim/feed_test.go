@@ -18,6 +18,7 @@ import (
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/logreader"
 	"github.com/dorellpay/onelog/internal/recovery"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/snapshot"
@@ -307,6 +308,33 @@ func TestFeed_ContinuesAfterADowntimeThatOnlyTheRetentionBudgetCovers(t *testing
 		}
 		require.NoError(s.t, s.readFeedUntilCut(replica, client.FeedOptions{}))
 		require.Greater(s.t, replica.ChangeCount, 600)
+	})
+}
+
+// A new feed with --until-cut closes its reader directly after the first cursor.
+func TestReader_RetainsItsPositionsIfItIsClosedAtOnce(t *testing.T) {
+	options := newOptions()
+	options.retentionBudget = 64 << 20
+	runIdleCluster(t, options, func(s *simulation) {
+		time.Sleep(10 * time.Second)
+		admin := s.requireAdminClient(s.adminDialer.Dial)
+		cut, err := logreader.TakeCut(s.ctx, admin)
+		require.NoError(s.t, err)
+		readerOptions := logreader.Options{ReaderID: 1, Positions: cut.Positions, OmitsCuts: true}
+		logreader.Open(s.ctx, admin, readerOptions).Close()
+		for range 200 {
+			s.applyOnAny(newPut(s.getKey(testedShard, "large"), strings.Repeat("x", 16<<10)), s.nodes...)
+			time.Sleep(20 * time.Millisecond)
+		}
+		reader := logreader.Open(s.ctx, admin, readerOptions)
+		defer reader.Close()
+		for entryCount := 0; entryCount < 200; {
+			batch, err := reader.Read(s.ctx)
+			require.NoError(s.t, err)
+			for _, shard := range batch.Shards {
+				entryCount += len(shard.Entries)
+			}
+		}
 	})
 }
 

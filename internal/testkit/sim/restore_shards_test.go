@@ -140,7 +140,7 @@ func TestRestore_CommitsExactlyTheDecidedIntentsInMoreShards(t *testing.T) {
 			file.StartTime = file.StartTime.Round(0)
 			manifest.Shards = append(manifest.Shards, file)
 		}
-		require.NoError(s.t, opened.CreateManifest(s.ctx, manifest, true))
+		require.NoError(s.t, opened.CreateManifest(s.ctx, manifest, nil))
 		return func(restored *client.Client) {
 			s.waitUntil(recoveryTimeout, "the end of all transactions", s.checkTransactionsEnded)
 			for attemptID := uint64(1); attemptID <= 4; attemptID++ {

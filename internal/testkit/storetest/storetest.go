@@ -73,6 +73,10 @@ func CheckContract(t *testing.T, store objectstore.Store, writerCount int) {
 		group.Wait()
 		require.EqualValues(t, 1, successCount.Load())
 	}
+	require.NoError(t, store.Replace(ctx, "large", []byte("small")))
+	stored, err = objectstore.ReadObject(ctx, store, "large", 100)
+	require.NoError(t, err)
+	require.Equal(t, "small", string(stored))
 	require.Equal(t, []string{"large", "log"}, listNames("", ""))
 	require.Equal(t, []string{"large"}, listNames("la", ""))
 	require.NoError(t, store.Remove(ctx, "log/1"))
