@@ -18,6 +18,9 @@ import (
 // Each chunk is read and replaced under the shard's lock, so no flush or
 // installation lands in between. It leaves the records that are live at the
 // flushed shard time unchanged, so a crash between chunks needs no recovery.
+//
+// Invariant: no compaction output spans nextKey. The next chunk would divide such a table, and its remainder would keep
+// the file with the old versions of later keys. A chunk cancels the compactions that overlap it, and findTableEnd covers the others.
 type rewriteProgress struct {
 	nextKey []byte
 	// expiredBytes is the histogram's estimate at the start. The last chunk subtracts it.
@@ -185,11 +188,13 @@ func (e *Engine) rewriteChunk(shard *shard) error {
 	if err != nil {
 		return err
 	}
+	shard.lastChunk.Store(&excise)
 	if err := e.ingestTables(e.ctx, writer.paths, excise, nil); err != nil {
 		return err
 	}
 	writer.paths, progress.nextKey = nil, excise.End
 	if isLast {
+		shard.lastChunk.Store(nil)
 		shard.rewrite, shard.hasMainResults, shard.flushCount = nil, false, 0
 		shard.unmergedBytes.Store(0)
 		shard.overwrittenBytes.Store(0)

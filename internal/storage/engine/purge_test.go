@@ -2,10 +2,16 @@ package engine
 
 import (
 	"context"
+	"encoding/binary"
+	"maps"
+	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
 )
 
 func TestPurge_RemovesAResultFromBeforeTheUpgradeThatARunHides(t *testing.T) {
@@ -21,6 +27,44 @@ func TestPurge_RemovesAResultFromBeforeTheUpgradeThatARunHides(t *testing.T) {
 		require.NotEmpty(t, f.findInFiles(oldVersion))
 
 		require.NoError(t, f.engine.Purge(context.Background(), f.span))
+		require.Empty(t, f.findInFiles(oldVersion))
+		f.restartEngine()
+		f.requireModel()
+	})
+}
+
+// The result that a run hides stands for any version that a compaction copies, such as one whose deletion is in a higher level.
+func TestRewrite_KeepsNoOldVersionAfterACompactionBetweenItsChunks(t *testing.T) {
+	const resultCount = 200
+	allowsRuns := false
+	configure := func(options *Options) {
+		options.AllowsRuns, options.Tuning.Compression = func() bool { return allowsRuns }, sstable.NoCompression
+		options.Tuning.RewriteChunkSize = 4 << 10
+	}
+	testWithRuns(t, configure, func(t *testing.T, f *runFixture) {
+		f.flushRecords(f.makeResults(0, resultCount, 1_000_000), 1)
+		keys := slices.Sorted(maps.Keys(f.model.records))
+		lastKey := keys[resultCount-1]
+		oldVersion := f.model.records[lastKey]
+		allowsRuns = true
+		f.flushRecords(map[string]string{lastKey: string(makeRecord(1<<20, f.model.shardTime+1_000_000, 40))}, 1)
+
+		owner := f.engine.findShard(f.span.StateKey)
+		owner.startRewrite()
+		require.NoError(t, f.engine.rewriteChunk(owner))
+		progress := owner.rewrite
+		// Maintenance would continue the rewrite after the flush.
+		owner.rewrite = nil
+		dataKey := keyspace.AppendKey(nil, binary.BigEndian.Uint16([]byte(lastKey)), keyspace.KindData, []byte("later"))
+		f.flushRecords(map[string]string{string(dataKey): string(makeRecord(1<<21, 0, 40))}, 1)
+		require.NoError(t, f.engine.db.Compact(t.Context(), f.span.StateKey, getRunsStart(f.span), false))
+		synctest.Wait()
+		require.NotEmpty(t, f.findInFiles(oldVersion))
+		for owner.rewrite = progress; owner.rewrite != nil; {
+			require.NoError(t, f.engine.rewriteChunk(owner))
+		}
+
+		require.NoError(t, f.engine.waitForObsoleteFiles(t.Context(), owner))
 		require.Empty(t, f.findInFiles(oldVersion))
 		f.restartEngine()
 		f.requireModel()

@@ -51,6 +51,8 @@ type shard struct {
 	// deadRange is nil, or awaits rewriteDeadRange. rangeGeneration is Engine.generation after the last one.
 	deadRange       atomic.Pointer[pebble.KeyRange]
 	rangeGeneration atomic.Uint64
+	// lastChunk is nil, or the range that an unfinished rewrite is replacing or has replaced last: see rewriteProgress.
+	lastChunk atomic.Pointer[pebble.KeyRange]
 	// overwrittenBytes is the finding of a walk, until the next check for a rewrite.
 	overwrittenBytes atomic.Uint64
 	// hiddenValueBytes estimates the values in runs that have lost their stubs since Open.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"math"
@@ -147,12 +148,19 @@ func newComparer() *pebble.Comparer {
 }
 
 // findTableEnd ends each compaction output with the main keys of its shard, or with its run, so
-// that the compaction, rewrite or removal of one of them does not involve its neighbors.
+// that the compaction, rewrite or removal of one of them does not involve its neighbors. It also ends one at the position of a rewrite.
 func (e *Engine) findTableEnd(key []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
 	if isRunKey(key) {
 		end = getRunEnd(key)
 	} else if shards, index := e.searchShards(key); index < len(shards) {
-		end = getRunsStart(shards[index].span)
+		switch chunk := shards[index].lastChunk.Load(); {
+		case chunk == nil || bytes.Compare(key, chunk.End) >= 0:
+			end = getRunsStart(shards[index].span)
+		case bytes.Compare(key, chunk.Start) >= 0:
+			end = chunk.End
+		default:
+			end = chunk.Start
+		}
 	}
 	return pebble.SpanPolicy{}, end, nil
 }
