@@ -97,6 +97,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | storage | [Log store: the index and catch-up reads](log-reads.md) | current |
 | storage | [Log store: recovery, truncation and moving entries aside](log-recovery.md) | current |
 | storage | [Log store: the write path](log-write-path.md) | current |
+| storage | [Purging what other partitions have read, and a compaction between two chunks](purge-of-foreign-results.md) | current |
 | storage | [The record cache](record-cache.md) | current |
 | storage | [Records that expire, stored apart](runs.md) | current |
 | storage | [Scans over hash-table memtables](scans.md) | current |

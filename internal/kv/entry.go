@@ -3,6 +3,7 @@ package kv
 import (
 	"encoding/binary"
 
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/shardtime"
 	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -43,6 +44,8 @@ const (
 	tagNoErasure byte = 21
 	// tagSuspension replaces the Suspension.
 	tagSuspension byte = 22
+	// tagForeignResult has the kind and the expiry of a record with a foreign result: see foreignResults.
+	tagForeignResult byte = 23
 )
 
 // effect is one change of a shard's state. Only the fields of its tag are valid.
@@ -52,6 +55,7 @@ type effect struct {
 	key, record []byte
 	isIncrement bool
 	delta       int64
+	kind        keyspace.Kind
 
 	clientID, sequence, firstUnanswered, expiresAt uint64
 	response                                       []byte

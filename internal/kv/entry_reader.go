@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -120,6 +121,8 @@ func (r *entryReader) readEffect(next *effect) bool {
 		next.message = r.decoder.ReadBytes()
 	case tagErasure, tagNoErasure:
 		next.key = r.decoder.ReadBytes()
+	case tagForeignResult:
+		next.kind, next.expiresAt = keyspace.Kind(r.decoder.ReadUint8()), r.decoder.ReadUvarint()
 	case tagResolution, tagNoDecision:
 		next.attemptID = r.decoder.ReadUint64()
 	default:

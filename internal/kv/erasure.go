@@ -61,11 +61,19 @@ func (l erasureList) applyEffect(tag byte, partitionKey []byte) (erasureList, er
 func (s *State) applyErasure(next *effect) (err error) {
 	s.erasures, err = s.erasures.applyEffect(next.tag, next.key)
 	if next.tag == tagNoErasure {
-		// The results of sessions name no partition, so they keep its values until they expire. An idle leader logs that time.
-		s.erasureEndMs = max(s.erasureEndMs, s.time.Deadline, s.sessions.getLastExpiry()) + 1
-		s.expiries.addExpiry(s.erasureEndMs)
+		// The results of sessions name no partition, so they keep its values until they expire.
+		previousEnd := s.erasureEndMs
+		s.extendErasureEnd(max(s.time.Deadline, s.sessions.getLastExpiry()) + 1)
+		s.extendErasureEnd(previousEnd + 1)
 	}
 	return err
+}
+
+// extendErasureEnd takes a deadline time at which values to purge expire. An idle leader logs that time.
+func (s *State) extendErasureEnd(expiresAt uint64) {
+	if s.erasureEndMs = max(s.erasureEndMs, expiresAt); expiresAt > s.time.Deadline {
+		s.expiries.addExpiry(expiresAt)
+	}
 }
 
 func (t *sessionTable) getLastExpiry() (lastExpiry uint64) {
@@ -76,7 +84,7 @@ func (t *sessionTable) getLastExpiry() (lastExpiry uint64) {
 }
 
 // GetErasureEnd returns a deadline time from which the state has no value of the partitions that
-// were erased so far. It grows with each erasure, and is 0 before the first.
+// were erased so far, and none of the foreign results so far. It grows with each erasure, and is 0 before the first of either.
 func (s *State) GetErasureEnd() uint64 { return s.erasureEndMs }
 
 // IsErasing reports whether the task has a key of a partition whose erasure has not been applied completely.

@@ -268,7 +268,7 @@ func (e *Evaluator) evaluateInSession(task *Task, scratch *Scratch) *onelogv1.Re
 	response := e.executeRequest(task, scratch)
 	if response != nil {
 		scratch.response = appendResponse(scratch.response[:0], response)
-		e.storeSessionResponse(task, scratch)
+		e.storeSessionResponse(task, isForeignResult(response, task.Request.Operations), scratch)
 	}
 	return response
 }

@@ -79,6 +79,9 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 	}
 	e.addRecord(task, task.findLookup(name), scratch)
 	e.coverRecord(expiresAt, graceMs)
+	if isForeignResult(storedResponse, task.Request.Operations) {
+		e.logForeignResult(keyspace.KindIdempotency, expiresAt)
+	}
 	return response
 }
 
@@ -96,6 +99,7 @@ func (e *Evaluator) extendGrace(task *Task, index int, callStart, graceMs uint64
 	scratch.record = keyspace.AppendRecord(scratch.record[:0], stored)
 	e.addRecord(task, index, scratch)
 	e.coverRecord(stored.ExpiresAt, graceMs)
+	e.coverCopiedResult(stored)
 }
 
 // FindResult reports whether the idempotency key of task has a record. isResolved is false if Task.FetchRecords must run first.

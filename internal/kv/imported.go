@@ -54,6 +54,7 @@ func (e *Evaluator) executeImport(task *Task, scratch *Scratch) *onelogv1.Respon
 		// The exported expiry includes the grace period.
 		next.Version = 1
 		e.coverImportedRecord(next.ExpiresAt)
+		e.coverCopiedResult(next)
 	default:
 		next.Version = e.assignImportedVersion(operation, current.Version, next.ExpiresAt)
 	}

@@ -51,11 +51,15 @@ func (e *Evaluator) findSessionResponse(task *Task, scratch *Scratch) (response 
 	return response, true
 }
 
-// storeSessionResponse logs scratch.response as the result of task.
-func (e *Evaluator) storeSessionResponse(task *Task, scratch *Scratch) {
+// storeSessionResponse logs scratch.response as the result of task. A foreign result gets a record,
+// because later requests prolong a session in the table.
+func (e *Evaluator) storeSessionResponse(task *Task, isForeign bool, scratch *Scratch) {
 	identity, response := task.Request.Session, scratch.response
 	isFull := e.state.sessions.size > min(maxSessionTableSize, e.host.GetSessionBudget())
-	if isFull || len(response) > maxTableResponseSize {
+	if isForeign {
+		e.logForeignResult(keyspace.KindSession, identity.ExpiresAtMs)
+	}
+	if isFull || isForeign || len(response) > maxTableResponseSize {
 		scratch.record = keyspace.AppendRecord(scratch.record[:0], keyspace.Record{Version: e.getTimeEpoch(), ExpiresAt: identity.ExpiresAtMs, Value: response})
 		// Only a task with a marker has the lookup.
 		scratch.key = appendSessionKey(scratch.key[:0], task.slot, identity)

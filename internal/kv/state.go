@@ -46,8 +46,9 @@ type State struct {
 	// firstNewTimerMs is the earliest time of the timers that were applied since the last sweep began, or 0.
 	firstNewTimerMs uint64
 
-	erasures     erasureList
-	erasureEndMs uint64
+	erasures       erasureList
+	erasureEndMs   uint64
+	foreignResults foreignResults
 	// suspension is immutable, or nil.
 	suspension *nodev1.Suspension
 }
@@ -76,6 +77,7 @@ func NewState(applied *nodev1.AppliedState) (*State, error) {
 		suspension:   applied.Suspension,
 
 		lastInheritedExpiry: applied.LastInheritedExpiryMs,
+		foreignResults:      foreignResults{count: applied.ForeignResultCount, retentionEndMs: applied.ForeignResultEndMs},
 	}, nil
 }
 
@@ -103,6 +105,9 @@ func (s *State) ApplyEntry(entry []byte) (checksumRequested bool, err error) {
 			if err := s.applySuspension(next.message); err != nil {
 				return false, err
 			}
+			continue
+		case tagForeignResult:
+			s.applyForeignResult(next.kind, next.expiresAt)
 			continue
 		case tagErasure, tagNoErasure:
 			if err := s.applyErasure(&next); err != nil {
@@ -172,6 +177,8 @@ func (s *State) Export() *nodev1.AppliedState {
 		Decisions:      s.ListDecisions(),
 
 		LastInheritedExpiryMs: s.lastInheritedExpiry,
+		ForeignResultCount:    s.foreignResults.count,
+		ForeignResultEndMs:    s.foreignResults.retentionEndMs,
 	}
 }
 

@@ -105,6 +105,9 @@ func (s *State) applyTime(reader *entryReader) {
 		s.sessions.nextSweep = 0
 	}
 	s.time.SetDeadline(reader.shardTime, s.lastVersion)
+	if end := s.foreignResults.retentionEndMs; reader.flags&flagLag != 0 && end > s.time.GetRetention() {
+		s.extendErasureEnd(s.time.ToDeadline(end))
+	}
 }
 
 // getTimeEpoch returns a version that every later rewind covers, and no earlier

@@ -57,7 +57,7 @@ func (w *worker) listPurgePositions() map[uint32]purge.Position {
 	}
 	for _, hosted := range w.replicas {
 		if position := positions[hosted.GetShard()]; hosted.GetState().GetErasureEnd() != 0 {
-			position.ErasureEnd = hosted.GetState().GetErasureEnd()
+			position.ErasureEnd, position.ForeignResultCount = hosted.GetState().GetErasureEnd(), hosted.GetState().GetForeignResultCount()
 			positions[hosted.GetShard()] = position
 		}
 	}

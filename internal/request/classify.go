@@ -74,15 +74,15 @@ func RevealsValue(operation *onelogv1.Operation) bool {
 		operation.Condition == onelogv1.Condition_CONDITION_VERSION || operation.Condition == onelogv1.Condition_CONDITION_VALUE
 }
 
-// isInFirstPartition reports whether the operation at index has the partition key of the first.
-func isInFirstPartition(operations []*onelogv1.Operation, index int) bool {
+// IsInFirstPartition reports whether the operation at index has the partition key of the first.
+func IsInFirstPartition(operations []*onelogv1.Operation, index int) bool {
 	return index == 0 || bytes.Equal(keyspace.GetPartitionKey(operations[0].Key), keyspace.GetPartitionKey(operations[index].Key))
 }
 
 // OmitsResult reports whether the operation at index is an increment or append whose result is empty, also if it fails.
 func OmitsResult(operations []*onelogv1.Operation, index int) bool {
 	operation := operations[index]
-	return (operation.Type == Increment || operation.Type == Append) && (operation.OmitsResults || !isInFirstPartition(operations, index))
+	return (operation.Type == Increment || operation.Type == Append) && (operation.OmitsResults || !IsInFirstPartition(operations, index))
 }
 
 // HasIdentity reports whether request has a session or an idempotency key.

@@ -25,7 +25,7 @@ func findStatementFeature(request *onelogv1.Request) string {
 	}
 	for index, operation := range request.Operations {
 		switch {
-		case !isInFirstPartition(request.Operations, index):
+		case !IsInFirstPartition(request.Operations, index):
 			return "a transaction with several partition keys"
 		case operation.OmitsResults && operation.Type == Increment:
 			return "an increment that omits its result"

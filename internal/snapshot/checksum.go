@@ -94,5 +94,6 @@ func selectReplicatedState(state *nodev1.AppliedState) *nodev1.AppliedState {
 		LastVersion: state.LastVersion, Sessions: state.Sessions, ImportFence: state.ImportFence, GraceBounds: state.GraceBounds,
 		Intents: state.Intents, Decisions: state.Decisions, TimerPrefix: state.TimerPrefix,
 		Erasures: state.Erasures, ErasureEndMs: state.ErasureEndMs, Suspension: state.Suspension,
+		ForeignResultCount: state.ForeignResultCount, ForeignResultEndMs: state.ForeignResultEndMs,
 	}
 }

@@ -8,6 +8,7 @@
 //  3. It flushes and rewrites the listed shards, and deletes the log files from before step 1.
 //
 // The log also keeps the entries of a removed replica, whose later erasures the node never sees. So a removal starts a round too.
+// For the same reason, so does a stored result with a value of another partition, until it has expired.
 //
 // Invariant: the stored progress covers an erasure only after step 3. Each step can be repeated, so a crash or a
 // damaged progress file only delays or repeats a round. An erasure waits for at most two rounds.
@@ -35,10 +36,12 @@ const (
 	fileVersion     = 1
 )
 
-// Position is what a shard has to purge on this node. Both fields only grow.
+// Position is what a shard has to purge on this node. All fields only grow.
 type Position struct {
 	// ErasureEnd is kv.State.GetErasureEnd, or 0.
 	ErasureEnd uint64 `json:"erasure_end_ms,omitempty"`
+	// ForeignResultCount is kv.State.GetForeignResultCount.
+	ForeignResultCount uint64 `json:"foreign_result_count,omitempty"`
 	// RemovedReplicaID is the last replica that the node has removed, or 0.
 	RemovedReplicaID uint64 `json:"removed_replica_id,omitempty"`
 }
@@ -113,7 +116,8 @@ func (p *Purger) startRound(ctx context.Context) error {
 	maps.DeleteFunc(pending, func(shard uint32, position Position) bool {
 		purged := p.progress.Purged[shard]
 		// A recovery can set a shard back, so any other end is a new one.
-		return (position.ErasureEnd == 0 || position.ErasureEnd == purged.ErasureEnd) && position.RemovedReplicaID <= purged.RemovedReplicaID
+		isCovered := position.ErasureEnd == purged.ErasureEnd && position.ForeignResultCount == purged.ForeignResultCount
+		return (position.ErasureEnd == 0 || isCovered) && position.RemovedReplicaID <= purged.RemovedReplicaID
 	})
 	if err != nil || len(pending) == 0 {
 		return err

@@ -5,6 +5,8 @@ import (
 	"crypto/rand"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -61,5 +63,41 @@ func TestPurge_KeepsItsBoundAfterAPowerLossAMoveAndASession(t *testing.T) {
 		time.Sleep(sessionLifetime)
 		require.Empty(s.t, s.findValue(returned))
 		require.NoError(s.t, s.addNodes(recoveryTimeout, drained.getClientAddress()))
+	})
+}
+
+func TestPurge_RemovesAValueFromTheResultsOfOtherPartitionsAfterTheirExpiry(t *testing.T) {
+	const interval, copyTime, resultLifetime, outage = 20 * time.Second, 5 * time.Second, 2*time.Minute + 10*time.Second, time.Minute
+	options := newTransactionOptions()
+	options.purgeInterval = interval
+	runIdleCluster(t, options, func(s *simulation) {
+		s.createWorkload()
+		s.waitUntilBalanced()
+		key, value := s.getKey(1, "customer"), rand.Text()
+		s.applyRequest(newPut(key, value))
+		get := &onelogv1.Operation{Type: request.Get, Key: key}
+		failingCheck := &onelogv1.Operation{Type: request.Check, Key: key, Condition: onelogv1.Condition_CONDITION_VALUE}
+		idempotency := &onelogv1.Idempotency{Key: []byte("order"), RetentionMs: 60_000}
+		for index, message := range []*onelogv1.Request{
+			{Operations: []*onelogv1.Operation{get}, Idempotency: idempotency},
+			{Operations: []*onelogv1.Operation{get}, Idempotency: idempotency},
+			{Operations: []*onelogv1.Operation{failingCheck}, Idempotency: idempotency},
+			{Operations: []*onelogv1.Operation{get}},
+		} {
+			message.Operations = slices.Concat(newPut(s.getKey(uint32(index+1), "home"), "placed").Operations, message.Operations)
+			results := s.sendThroughClient(message, recoveryTimeout).Results
+			require.Equal(s.t, value, string(results[len(results)-1].Value))
+		}
+		s.applyRequest(newRequest(&onelogv1.Operation{Type: request.Erase, Key: key}))
+
+		// An outage does not count toward a retention.
+		s.crashNodes(simdisk.PowerLoss, s.nodes...)
+		time.Sleep(outage)
+		s.startNodes()
+		time.Sleep(resultLifetime + 2*interval + copyTime)
+		require.Empty(s.t, s.findValue(value))
+		roundCount := strings.Count(s.log.getText(), "finished a purge")
+		time.Sleep(2 * interval)
+		require.Equal(s.t, roundCount, strings.Count(s.log.getText(), "finished a purge"), "the rounds continue after the last expiry")
 	})
 }

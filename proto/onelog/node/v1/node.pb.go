@@ -1471,8 +1471,12 @@ type AppliedState struct {
 	TimerPrefix []byte `protobuf:"bytes,90,opt,name=timer_prefix,json=timerPrefix,proto3" json:"timer_prefix,omitempty"`
 	// The partition keys whose erasure has begun and not ended, oldest first. Format version 5.
 	Erasures [][]byte `protobuf:"bytes,100,rep,name=erasures,proto3" json:"erasures,omitempty"`
-	// From this deadline time on, the state has no value of the partitions whose erasure has ended. Format version 5.
+	// From this deadline time on, the state has no value of the partitions whose erasure has ended,
+	// and none that a stored result so far has of another partition than its own. Format version 5.
 	ErasureEndMs uint64 `protobuf:"varint,101,opt,name=erasure_end_ms,json=erasureEndMs,proto3" json:"erasure_end_ms,omitempty"`
+	// The number of such results so far, and the retention time by which those with idempotency keys expire. Format version 5.
+	ForeignResultCount uint64 `protobuf:"varint,103,opt,name=foreign_result_count,json=foreignResultCount,proto3" json:"foreign_result_count,omitempty"`
+	ForeignResultEndMs uint64 `protobuf:"varint,104,opt,name=foreign_result_end_ms,json=foreignResultEndMs,proto3" json:"foreign_result_end_ms,omitempty"`
 	// Absent unless something is suspended. Format version 5.
 	Suspension    *Suspension `protobuf:"bytes,102,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1659,6 +1663,20 @@ func (x *AppliedState) GetErasures() [][]byte {
 func (x *AppliedState) GetErasureEndMs() uint64 {
 	if x != nil {
 		return x.ErasureEndMs
+	}
+	return 0
+}
+
+func (x *AppliedState) GetForeignResultCount() uint64 {
+	if x != nil {
+		return x.ForeignResultCount
+	}
+	return 0
+}
+
+func (x *AppliedState) GetForeignResultEndMs() uint64 {
+	if x != nil {
+		return x.ForeignResultEndMs
 	}
 	return 0
 }
@@ -4581,7 +4599,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x0eRecoveryOrigin\x12-\n" +
 	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x12!\n" +
 	"\fhistory_term\x18\x03 \x01(\x04R\vhistoryTerm\x12#\n" +
-	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\x84\b\n" +
+	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xe9\b\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -4609,7 +4627,9 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\tdecisions\x18R \x03(\v2\x18.onelog.node.v1.DecisionR\tdecisions\x12!\n" +
 	"\ftimer_prefix\x18Z \x01(\fR\vtimerPrefix\x12\x1a\n" +
 	"\berasures\x18d \x03(\fR\berasures\x12$\n" +
-	"\x0eerasure_end_ms\x18e \x01(\x04R\ferasureEndMs\x12:\n" +
+	"\x0eerasure_end_ms\x18e \x01(\x04R\ferasureEndMs\x120\n" +
+	"\x14foreign_result_count\x18g \x01(\x04R\x12foreignResultCount\x121\n" +
+	"\x15foreign_result_end_ms\x18h \x01(\x04R\x12foreignResultEndMs\x12:\n" +
 	"\n" +
 	"suspension\x18f \x01(\v2\x1a.onelog.node.v1.SuspensionR\n" +
 	"suspensionJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"Q\n" +

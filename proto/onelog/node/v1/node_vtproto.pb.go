@@ -453,6 +453,8 @@ func (m *AppliedState) CloneVT() *AppliedState {
 	r.LastExpiryMs = m.LastExpiryMs
 	r.LastInheritedExpiryMs = m.LastInheritedExpiryMs
 	r.ErasureEndMs = m.ErasureEndMs
+	r.ForeignResultCount = m.ForeignResultCount
+	r.ForeignResultEndMs = m.ForeignResultEndMs
 	r.Suspension = m.Suspension.CloneVT()
 	if rhs := m.Sessions; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -2168,6 +2170,12 @@ func (this *AppliedState) EqualVT(that *AppliedState) bool {
 		return false
 	}
 	if !this.Suspension.EqualVT(that.Suspension) {
+		return false
+	}
+	if this.ForeignResultCount != that.ForeignResultCount {
+		return false
+	}
+	if this.ForeignResultEndMs != that.ForeignResultEndMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4534,6 +4542,20 @@ func (m *AppliedState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForeignResultEndMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForeignResultEndMs))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.ForeignResultCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForeignResultCount))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.Suspension != nil {
 		size, err := m.Suspension.MarshalToSizedBufferVT(dAtA[:i])
@@ -7794,6 +7816,12 @@ func (m *AppliedState) SizeVT() (n int) {
 	if m.Suspension != nil {
 		l = m.Suspension.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ForeignResultCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForeignResultCount))
+	}
+	if m.ForeignResultEndMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ForeignResultEndMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12081,6 +12109,44 @@ func (m *AppliedState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 103:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForeignResultCount", wireType)
+			}
+			m.ForeignResultCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForeignResultCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 104:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForeignResultEndMs", wireType)
+			}
+			m.ForeignResultEndMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForeignResultEndMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21710,6 +21776,44 @@ func (m *AppliedState) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 103:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForeignResultCount", wireType)
+			}
+			m.ForeignResultCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForeignResultCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 104:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForeignResultEndMs", wireType)
+			}
+			m.ForeignResultEndMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForeignResultEndMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
