@@ -53,9 +53,10 @@ func (g *Group) AcceptNewLearner() {
 	}
 }
 
-// InheritEvidence continues the activation of the same replica from before a snapshot.
+// InheritEvidence continues the activation of the same replica from before a snapshot. One that has completed
+// it stays active: another comparison would make it miss the leader's heartbeat, while the leader's log moves on.
 func (g *Group) InheritEvidence(previous *Group) {
-	if !g.activation.isCurrent {
+	if !g.activation.isCurrent || previous.activation.hasCompared && previous.activation.isCurrent {
 		g.activation = previous.activation
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -123,5 +124,23 @@ func TestLogTail_HasNoUncommittedEntryOfASourceThatInstallsASnapshot(t *testing.
 		require.ErrorContains(s.t, err, "truncated")
 		source.requireCounterAtLeast(snapshotCounter, 1)
 		source.setInterceptor(nil)
+	})
+}
+
+// The leader sends one heartbeat after a snapshot, and the next only at its check of the quorum.
+func TestSnapshot_IsFollowedByTheLogWithoutAnotherComparison(t *testing.T) {
+	const maxDelay = 2 * consensus.TickInterval
+	runSlowTransfer(t, func(s *simulation, target *simNode) {
+		target.startProcess()
+		getReplica := func() *nodev1.ReplicaStatus { return findReplica(target.requireStatus(), testedShard) }
+		time.Sleep(time.Second)
+		oldIndex := getReplica().LastIndex
+		for getReplica().LastIndex == oldIndex {
+			time.Sleep(time.Millisecond)
+		}
+		leaderIndex := findReplica(s.monitor.findLatestLeader(testedShard).requireStatus(), testedShard).LastIndex
+		time.Sleep(maxDelay)
+		require.Greater(s.t, getReplica().LastIndex, leaderIndex)
+		s.waitUntilHealthy()
 	})
 }
