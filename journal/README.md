@@ -159,7 +159,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | testing | [Review of the fault tests, the gate and the seams since 9b471f3](review-of-fault-tests-and-seams.md) | current |
 | testing | [What the simulation found](simulation-findings.md) | current |
 | testing | [Simulation seeds: exact replay, and the seeds that have failed](simulation-seeds.md) | current |
-| testing | [Two failures in 2,500 fresh fault seeds](two-failed-fault-seeds.md) | current |
+| testing | [Two failures in 2,500 fresh fault seeds](two-failed-fault-seeds.md) | superseded by [snapshot-loop-and-missing-audit](snapshot-loop-and-missing-audit.md) |
 | testing | [The test of a repeated vote intercepted another sync](vote-test-intercepts-other-sync.md) | current |
 
 ## Bugs
@@ -294,6 +294,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | recovery | [The controller erased a lost store that returned unreadable](unreadable-lost-store-erased.md) | current |
 | recovery | [Writes during a repeated recovery leave a shard short of replicas (open)](writes-split-repeated-recover.md) | superseded by [smaller-recover](smaller-recover.md) |
 | replication | [Control traffic that grew with an overload](control-traffic-under-overload.md) | current |
+| replication | [A loop of snapshots, and two seeds without an audit](snapshot-loop-and-missing-audit.md) | current |
 | retries | [A retry that was late by a step back applied again](call-age.md) | current |
 | retries | [A clock that was a few seconds ahead let a repeat apply again](calls-dated-by-a-later-clock.md) | current |
 | retries | [A node without cluster time dated a call by its wall clock](calls-dated-by-a-wall-clock.md) | current |

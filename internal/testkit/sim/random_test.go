@@ -24,12 +24,16 @@ var fixedSeeds = []uint64{
 	36, 72, 228, 272, 615, 638, 5241, 5293, 7193, 8435, 40259,
 	50424, 50442, 51686, 51741, 51798, 52046, 58259, 58755, 60421, 60787, 61780, 61791, 62979, 65254,
 	250016, 260157, 401088, 402216, 403370, 603050, 604400, 607248, 609413, 610621, 822090,
+	9501593, 9501772, 9600260,
 }
+
+// faultTransferCounter counts the transfers that were applied before the faults ended.
+const faultTransferCounter = "transfers_during_faults"
 
 // coverageCounters name the mechanisms that the fixed seeds must exercise.
 var coverageCounters = []string{
 	flushCounter, snapshotCounter, "log_truncated_segments", "compaction_bytes", "expiry_bytes", "run_merge_bytes",
-	"elections", "leadership_transfers", "membership_changes",
+	"elections", "leadership_transfers", "membership_changes", faultTransferCounter,
 }
 
 func drawOptions(seed uint64, random *rand.Rand) options {
@@ -129,6 +133,7 @@ func (s *simulation) rollBackDisk(machine *simNode, backup *simdisk.Disk) {
 
 func runSeed(t *testing.T, seed uint64) result {
 	random := rand.New(rand.NewPCG(seed, 0))
+	var transferCount int
 	outcome := runSimulation(t, drawOptions(seed, random), func(s *simulation) {
 		defer s.startLoadSchedule()()
 		load := s.startTransactions(4, 3, 8*s.options.workload.MeanInterval)
@@ -136,8 +141,13 @@ func runSeed(t *testing.T, seed uint64) result {
 			s.injectStepFaults(10)
 		}
 		s.runFaultSchedule(random)
+		transferCount = load.countTransfers()
+		if transferCount == 0 {
+			load.healUntilTransfer()
+		}
 		load.healAndCheck()
 	})
+	outcome.counters[faultTransferCounter] = uint64(transferCount)
 	require.Positive(t, outcome.report.AcknowledgedWriteCount)
 	return outcome
 }

@@ -258,6 +258,25 @@ func (s *simulation) checkTransactionsEnded() error {
 	return nil
 }
 
+func (l *transactionLoad) countTransfers() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.transferCount
+}
+
+// healUntilTransfer follows faults that have kept a shard unavailable from the start. The
+// checker audits only balances that a transfer has connected, so healAndCheck needs one.
+func (l *transactionLoad) healUntilTransfer() {
+	l.healAll()
+	defer runInBackground(l.ctx, l.trustDisksOfReducedShards)()
+	l.waitUntil(recoveryTimeout, "an applied transfer", func() error {
+		if l.countTransfers() == 0 {
+			return errors.New("transferCount is 0")
+		}
+		return nil
+	})
+}
+
 // healAndCheck ends every fault and the load, and checks the history with the final state.
 func (l *transactionLoad) healAndCheck() {
 	l.healAll()
