@@ -44,6 +44,10 @@ func convertNumberFlags(command *cobra.Command) {
 			flag.Value = decimalValue{flag.Value}
 		} else if flag.Value.Type() == "duration" {
 			flag.Value = durationValue{flag.Value}
+			// The help omits the default "0" of any type, but "0s" only of pflag's own duration type.
+			if flag.DefValue == "0s" {
+				flag.DefValue = "0"
+			}
 		}
 	}
 	command.Flags().VisitAll(convertFlag)
