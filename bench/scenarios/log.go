@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/bench"
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/testkit/faultnode"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -21,12 +23,15 @@ const (
 	fullReplayShare = 0.95
 )
 
+// replayBudgetArgument adds the default to the nodes' command, from which getSizeFlag reads the budget.
+var replayBudgetArgument = fmt.Sprint("--log-replay-budget=", logstore.DefaultReplayBudget)
+
 // runHeldFlush puts the main load on fewer accounts than there are shards, and a
 // trickle on all shards.
 func runHeldFlush(r *run) {
 	shardCount := uint64(r.cluster.ShardCount)
 	r.load.KeyCount = cmp.Or(r.load.KeyCount, shardCount/2+1)
-	r.startCluster()
+	r.startCluster(replayBudgetArgument)
 	trickle := r.startSideLoad(bench.Config{Workload: "uniform", KeyCount: 20 * shardCount, Rate: float64(shardCount) / 2, Timeout: r.load.Timeout})
 	r.startLoad()
 	held := slices.MaxFunc(r.collectStatus().Shards[1:], func(a, b cluster.ShardStatus) int { return cmp.Compare(a.WriteCount, b.WriteCount) })
@@ -68,7 +73,7 @@ func runHeldFlush(r *run) {
 // runRestart holds the target node's flushes until it has the most that it can have to
 // replay: its budget, or what it has when it starts to refuse writes.
 func runRestart(r *run) {
-	r.startCluster()
+	r.startCluster(replayBudgetArgument)
 	r.startLoad()
 	if r.cluster.NodeCount > 1 {
 		r.selectShardsNotLedBy(r.targetNodeID)

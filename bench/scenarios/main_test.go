@@ -17,6 +17,7 @@ func TestRunScenario_VerifiesAnswersAndRecovers(t *testing.T) {
 	for name, condition := range map[string]string{
 		"partition":   "error_count",
 		"failed-sync": "exits_after_failed_sync",
+		"held-flush":  "replay_bytes",
 		"large-data":  "error_count",
 		"old-disk":    "store_replaced",
 	} {

@@ -47,10 +47,11 @@ func rollBackDisk(r *run, dataDirectory string) {
 	requireSuccess(os.Rename(dataDirectory+".old", dataDirectory))
 }
 
+// corruptLog overwrites 16 sectors of each log file, because the parity of a frame repairs a single one.
 func corruptLog(r *run, dataDirectory string) {
 	killNode(r, r.targetNodeID)
 	requireSuccess(visitFiles(filepath.Join(dataDirectory, "log"), func(file *os.File) error {
-		_, err := file.WriteAt(bytes.Repeat([]byte{0xA5}, 64), 8192)
+		_, err := file.WriteAt(bytes.Repeat([]byte{0xA5}, 64<<10), 8192)
 		return err
 	}))
 }
