@@ -262,6 +262,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | overload | [A slowdown failed requests long before their deadline](slowdown-refusals.md) | current |
 | overload | [Many stalled connections, and a blocked worker](stalled-connections.md) | current |
 | overload | [Connections that read nothing delayed other clients' large reads](stalled-readers.md) | current |
+| overload | [Requests that wait for a failed copyset stalled their connection](stalled-requests-hold-memory.md) | current |
 | overload | [Several stalled shards throttled their worker](stalled-shards.md) | current |
 | overload | [A throttled shard refused reads of expired records](throttled-expired-reads.md) | current |
 | overload | [A preferred leader never got its shard while all replicas were throttled](throttled-preferred-leader.md) | current |

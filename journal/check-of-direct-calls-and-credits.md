@@ -28,7 +28,7 @@ One Go client overloaded the cluster with increments of two keys, and then two n
   for the intents on their keys. With `omit_result`, the healthy shards were back at their 500 calls/s within 2 s.
 - Commit `fb77374e` returned a call's credit at its first retry, in all four libraries. At 30,000 calls/s it gave 1,988 to 3,979 applied calls/s from the third second of the failure on, against 2,900 to 4,079 without it, in two runs each. It was removed.
 - At about 18,000 unfinished calls, that client's calls to healthy shards fell from 800/s to below 100/s until the failure ended, without any shedding. Other clients were served.
-  The node then held 14.7 MB of requests, so the likely cause is the connection's share of that memory. This is not fixed.
+  The node then held 14.7 MB of requests, so the likely cause is the connection's share of that memory. It was [fixed later](stalled-requests-hold-memory.md).
 - With timeouts of 20 s, three times the capacity got no credits for 7 s in one run, and waited for about 4 s in the client's and the node's queues.
 - In one run, 269 of 512 final counters were outside the bounds from the outcomes. The checker then took a failed get for 0, and its details were not kept.
   Once it repeated failed gets, 17 runs had no violation, and one of them had gets that were shed. So that is the likely cause.

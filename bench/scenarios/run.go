@@ -175,7 +175,11 @@ func (r *run) finishLoad() {
 	requireSuccess(r.ctx.Err())
 }
 
-func (r *run) beginPhase(name string) { r.generator.BeginPhase(r.ctx, name) }
+// beginPhase also prints name, so that a script can start a profiler.
+func (r *run) beginPhase(name string) {
+	fmt.Fprintln(os.Stderr, "phase:", name)
+	r.generator.BeginPhase(r.ctx, name)
+}
 
 func (r *run) runPhase(name string, duration time.Duration) {
 	r.beginPhase(name)

@@ -82,7 +82,8 @@ func (b *backlog) recordArrival(request *Request) {
 }
 
 // wouldMissDeadline expects the time for the requests in progress at the present rate. A slowdown can end at any
-// moment, so without a surge of arrivals it expects at most the latency of the latest results.
+// moment, so without a surge of arrivals it expects at most the latency of the latest results. With a surge it
+// expects a multiple of that, because requests that others overtake wait for a lock or a failed shard, and are no queue.
 func (b *backlog) wouldMissDeadline(request *Request) bool {
 	rate := b.limiter.getBacklogRate()
 	if b.isOverloaded() {
@@ -93,7 +94,7 @@ func (b *backlog) wouldMissDeadline(request *Request) bool {
 	}
 	latency, allowed := time.Duration(float64(b.activeCount)/rate*float64(time.Second)), cmp.Or(request.Timeout/2, math.MaxInt64)
 	if b.isOverloaded() || b.limiter.growth.isSurgeOver(b.limiter.usual) {
-		allowed = min(allowed, maxExpectedLatency)
+		allowed, latency = min(allowed, maxExpectedLatency), min(latency, maxLatencyFactor*b.meanLatency)
 	} else {
 		latency = min(latency, b.meanLatency)
 	}

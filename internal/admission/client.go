@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 )
 
@@ -13,8 +14,11 @@ const (
 )
 
 // Client is one Controller's state for a stream, or for the unary callers of one host. The zero value is usable.
-// The Controller's mutex guards it.
 type Client struct {
+	// WaitingCount counts the requests that the Controller has finished, but that still wait for a lock or another shard. They take no credit.
+	WaitingCount atomic.Int32
+
+	// The Controller's mutex guards the remaining fields.
 	demand demand
 	// resumeAt is the end of the client's pause.
 	resumeAt time.Duration

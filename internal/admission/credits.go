@@ -168,6 +168,6 @@ func (w *creditWindow) getCredits(client *Client, now time.Duration) Credits {
 		return Credits{}
 	}
 	// Random rounding makes the mean of the counts the window.
-	count := max(int(w.window+w.drawFraction()), 1) + client.requestCount - client.countRecent(now)
+	count := max(int(w.window+w.drawFraction()), 1) + client.requestCount - client.countRecent(now) + int(client.WaitingCount.Load())
 	return Credits{Count: uint32(count), Pause: max(client.resumeAt-now, 0)}
 }

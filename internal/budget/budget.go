@@ -211,6 +211,13 @@ func (a *Account) Release(size int64) {
 	}
 }
 
+// IsHalfFull reports whether the account lacks the capacity to double its usage.
+func (a *Account) IsHalfFull() bool {
+	a.budget.mutex.Lock()
+	defer a.budget.mutex.Unlock()
+	return !a.hasCapacity(a.used) || a.budget.getExcess(2*a.used) > 0
+}
+
 // IsStarvingOthers reports whether the account holds bytes while another one is starved.
 func (a *Account) IsStarvingOthers() bool {
 	a.budget.mutex.Lock()

@@ -50,8 +50,9 @@ type exchange struct {
 	isHot    bool
 	bulkSize int32
 	// isCounted is set while a controller counts the local attempt, for countedShard and as isRead says.
-	isCounted, isRead bool
-	countedShard      uint32
+	// isWaiting follows it during a long wait, in which the attempt is part of admission.Client.WaitingCount.
+	isCounted, isRead, isWaiting bool
+	countedShard                 uint32
 	retryDeadline
 }
 

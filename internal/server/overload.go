@@ -135,6 +135,10 @@ func (e *exchange) leaveController(response *onelogv1.Response) {
 	if e.bulkSize != 0 {
 		e.batch.server.controllers.bulk.endRequest(e)
 	}
+	if e.isWaiting {
+		e.batch.flows.shared.WaitingCount.Add(-1)
+		e.isWaiting = false
+	}
 	if !e.isCounted {
 		return
 	}
@@ -148,7 +152,16 @@ func (e *exchange) leaveController(response *onelogv1.Response) {
 }
 
 // ObserveLongWait implements shard.WaitObserver.
-func (e *exchange) ObserveLongWait() { e.finishCount(admission.ResultRedirected) }
+func (e *exchange) ObserveLongWait() {
+	// The writes of the hot slot keep their credits, which no other key needs.
+	if e.isWaiting = e.isCounted && !e.isHot; e.isWaiting {
+		e.batch.flows.shared.WaitingCount.Add(1)
+	}
+	e.finishCount(admission.ResultRedirected)
+}
+
+// IsShortOfMemory implements shard.MemoryHolder.
+func (e *exchange) IsShortOfMemory() bool { return e.batch.connection.memory.Requests.IsHalfFull() }
 
 func (e *exchange) finishCount(result admission.Result) {
 	if e.isCounted {

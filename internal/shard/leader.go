@@ -128,6 +128,7 @@ func (s *Shard) tickLeader() (busy bool) {
 	}
 	busy = l.erasure.hasTasks()
 	s.resumeAfterErasure()
+	busy = s.refuseStalledTasks() || busy
 	busy = s.tickTransactions() || busy
 	s.startSweep()
 	return s.tickTime() || busy

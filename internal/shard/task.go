@@ -58,8 +58,8 @@ type Task struct {
 	// term is the term of leadership in which a read began, or 0 if it needs no confirmation.
 	term       uint64
 	fetchCount int
-	// waitTickCount belongs to addWaitTicks, and voteTickCount to addVoteTicks.
-	waitTickCount, voteTickCount uint8
+	// waitTickCount belongs to addWaitTicks, voteTickCount to addVoteTicks, and stallTickCount to recordWaitingTick.
+	waitTickCount, voteTickCount, stallTickCount uint8
 	// A scan reads a view at viewTime, and must not show what expires by scanTime.
 	viewTime   *shardtime.Time
 	scanTime   uint64
