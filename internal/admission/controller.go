@@ -131,7 +131,7 @@ func (c *Controller) AdmitRequest(request Request, now time.Duration) (isAdmitte
 	if c.credits.isExceededBy(request.Client, now) || selected.wouldMissDeadline(&request) {
 		c.startLimiting(now)
 		c.credits.limitedAt = now
-		c.credits.recordResult(request.Client, false, now, now, now)
+		c.credits.recordResult(request.Client, false, now, now)
 		return false
 	}
 	selected.addRequests(request.Shard, 1)
@@ -146,17 +146,13 @@ func (c *Controller) FinishRequest(request Request, result Result, admittedAt, n
 	request.Client.addRequests(-1, admittedAt, now)
 	c.getBacklog(request.IsRead).recordResult(request.Shard, result, now-admittedAt)
 	if result != ResultRedirected {
-		c.credits.recordResult(request.Client, result == ResultServed, admittedAt-request.TransitDelay, admittedAt, now)
+		c.credits.recordResult(request.Client, result == ResultServed, admittedAt-request.TransitDelay, now)
 	}
 	c.updateBacklogs(now)
 }
 
-// startLimiting leaves the largest client its present share of the throughput.
 func (c *Controller) startLimiting(now time.Duration) {
-	if !c.credits.isActive() {
-		share := min(max(c.highestDemand[0], c.highestDemand[1])/max(c.demand.count, 1), 1)
-		c.credits.startLimiting(share*(c.reads.finishedRate+c.writes.finishedRate), now)
-	}
+	c.credits.startLimiting(c.reads.finishedRate+c.writes.finishedRate, now)
 }
 
 // updateBacklogs ends the interval if it is long enough. Requests drive it, so an idle node needs no timer.
@@ -173,10 +169,12 @@ func (c *Controller) updateBacklogs(now time.Duration) {
 	if !c.credits.isActive() || baseLatency < c.credits.baseLatency {
 		c.credits.baseLatency = baseLatency
 	}
-	c.credits.highestRate = max(c.highestDemand[0], c.highestDemand[1]) / demandTime.Seconds()
+	highestCount, utilization := max(c.highestDemand[0], c.highestDemand[1]), 1.0
+	c.credits.highestRate, c.credits.highestShare = highestCount/demandTime.Seconds(), min(highestCount/max(c.demand.count, 1), 1)
 	if c.GetUtilization != nil {
-		c.credits.setUtilization(c.GetUtilization())
+		utilization = c.GetUtilization()
 	}
+	c.credits.setUtilization(utilization)
 	// The leaders of an overloaded node move to others, which must not build a backlog of their own first.
 	isSpreading := now < c.expectsOverloadUntil && c.writes.getRecentLatency() > c.credits.baseLatency+spreadingDelay
 	if c.reads.isOverloaded() || c.writes.isOverloaded() || isSpreading {

@@ -233,3 +233,36 @@ func TestController_KeepsGoodputOfAnOverloadBesideStalledShards(t *testing.T) {
 		require.Greater(t, len(during.latencies), 4000*nodeCapacityPerMs*8/10, "%d clients", clientCount)
 	}
 }
+
+// A node that had lost its cores for some seconds once kept the smallest window, because each commit took a little longer than the target.
+func TestController_RegainsGoodputOnAnIdleNodeWithSlowCommits(t *testing.T) {
+	t.Parallel()
+	for _, clientCount := range []int{1, 10, 2000} {
+		m := newNodeModel(clientCount)
+		m.timeout, m.commitDelay = 2*time.Minute, time.Millisecond
+		m.runFor(2000, 50)
+		m.commitDelay = 2 * time.Second
+		m.runFor(20_000, 150)
+		m.commitDelay = 80 * time.Millisecond
+		m.runFor(15_000, 150)
+		during := m.runFor(2000, 150)
+		t.Logf("%d clients: goodput %d%%", clientCount, len(during.latencies)*100/(2000*nodeCapacityPerMs))
+		require.Greater(t, len(during.latencies), 2000*nodeCapacityPerMs*8/10, "%d clients", clientCount)
+	}
+}
+
+// The node's cores are busy with the shards that it follows, so its utilization says nothing about its own queue.
+func TestController_KeepsAMinimumWindowOnABusyNodeWithSlowCommits(t *testing.T) {
+	t.Parallel()
+	for _, clientCount := range []int{1, 10, 2000} {
+		m := newNodeModel(clientCount)
+		m.GetUtilization, m.commitDelay = func() float64 { return 1 }, time.Millisecond
+		m.runFor(2000, 50)
+		m.runFor(2000, 150)
+		m.commitDelay = 60 * time.Millisecond
+		m.runFor(10_000, 150)
+		during := m.runFor(10_000, 150)
+		t.Logf("%d clients: goodput %d%%", clientCount, len(during.latencies)*100/(10_000*nodeCapacityPerMs))
+		require.Greater(t, len(during.latencies), 10_000*minBacklogCount/60, "%d clients", clientCount)
+	}
+}

@@ -17,19 +17,17 @@ const (
 	// minWindow bounds a pause to 99 latencies, and maxPause to a time. maxWindow is beyond every other limit.
 	minWindow, maxWindow, maxPause = 0.01, 1 << 20, CreditLifetime
 	// targetQueueDelay is the latency that the window adds to the lowest one.
-	targetQueueDelay = 18 * time.Millisecond
+	targetQueueDelay = 30 * time.Millisecond
 	// One round changes the window by the root of the latency's error, within these factors.
 	minWindowStep, maxWindowStep = 0.5, 1.5
 	// A latency counts with at most maxLatencyFactor times the target, so that a few long waits do not decide a round.
 	maxLatencyFactor = 4
 	// A node that is not busy waits for a disk, a peer or the scheduler, and fewer requests would only lower its throughput.
-	// Below fullUtilization a growing share of the time in the node is therefore no queue, up to maxIdleShare.
-	fullUtilization, maxIdleShare = 0.95, 2.0 / 3
-	// Cuts are futile once minCutCount of them, over overloadTime, have taken an eighth of the window and of the throughput.
-	// If the node is then idle, its latency is no queue, and becomes part of the target.
-	minCutCount = 4
-	// extraLatencyTime is the time constant with which such a latency is forgotten.
-	extraLatencyTime = 4 * time.Second
+	// Below fullUtilization, the share of a latency that counts as a queue therefore falls with the power
+	// utilizationExponent, until the target allows maxExpectedLatency.
+	fullUtilization, utilizationExponent = 0.95, 10
+	// extraLatencyTime is the time constant with which a latency that is no queue is forgotten.
+	extraLatencyTime = 8 * time.Second
 )
 
 // Credits is what a client may send. The zero value allows everything.
@@ -57,11 +55,10 @@ type creditWindow struct {
 	window      float64
 	round       round
 	random      rand.PCG
-	cuts        cutSeries
-	// highestRate is the requests per second of the largest client, and clientRate what it was allowed in the last round that has met the target.
-	highestRate, clientRate float64
-	// idleShare is the part of a request's time in the node that does not count.
-	idleShare float64
+	// highestRate is the requests per second of the largest client, and highestShare its share of all requests.
+	highestRate, highestShare float64
+	// queueShare is the part of a request's latency that counts.
+	queueShare float64
 	// previousLatency is that of the last round.
 	previousLatency time.Duration
 	// limitedAt is the last time at which a client had used all its credits.
@@ -80,7 +77,7 @@ func (w *creditWindow) getTargetLatency() time.Duration {
 func (w *creditWindow) drawFraction() float64 { return float64(w.random.Uint64()>>11) / (1 << 53) }
 
 func (w *creditWindow) setUtilization(utilization float64) {
-	w.idleShare = min(1-math.Pow(min(utilization/fullUtilization, 1), 4), maxIdleShare)
+	w.queueShare = max(math.Pow(min(utilization/fullUtilization, 1), utilizationExponent), float64(targetQueueDelay)/float64(maxExpectedLatency))
 }
 
 func (w *creditWindow) setWindow(window float64, now time.Duration) {
@@ -88,10 +85,12 @@ func (w *creditWindow) setWindow(window float64, now time.Duration) {
 	w.isPublished.Store(window != 0)
 }
 
-// startLimiting takes the largest client's rate per second.
-func (w *creditWindow) startLimiting(clientRate float64, now time.Duration) {
-	w.cuts, w.extraLatency, w.previousLatency, w.limitedAt, w.clientRate = cutSeries{}, 0, math.MaxInt64, now, clientRate
-	w.setWindow(max(clientRate*w.getTargetLatency().Seconds(), minWindow), now)
+// startLimiting leaves the largest client its present share of finishedRate, which is per second.
+func (w *creditWindow) startLimiting(finishedRate float64, now time.Duration) {
+	if !w.isActive() {
+		w.extraLatency, w.previousLatency, w.limitedAt = 0, math.MaxInt64, now
+		w.setWindow(max(w.highestShare*max(finishedRate*w.getTargetLatency().Seconds(), minBacklogCount), minWindow), now)
+	}
 }
 
 // isExceededBy allows for the requests that a client has sent before it learned of a smaller window.
@@ -100,7 +99,7 @@ func (w *creditWindow) isExceededBy(client *Client, now time.Duration) bool {
 }
 
 // recordResult takes a request of client that was sent at sentAt.
-func (w *creditWindow) recordResult(client *Client, isServed bool, sentAt, admittedAt, now time.Duration) {
+func (w *creditWindow) recordResult(client *Client, isServed bool, sentAt, now time.Duration) {
 	if !w.isActive() {
 		return
 	}
@@ -125,9 +124,7 @@ func (w *creditWindow) recordResult(client *Client, isServed bool, sentAt, admit
 	if sentAt < w.round.startAt {
 		return
 	}
-	idleTime := time.Duration(float64(max(now-admittedAt-w.extraLatency, 0)) * w.idleShare)
-	w.round.latency.addLatency(min(now-sentAt-idleTime, maxLatencyFactor*target))
-	w.round.nodeLatency.addLatency(min(now-admittedAt, maxExpectedLatency))
+	w.round.latency.addLatency(min(time.Duration(float64(now-sentAt)*w.queueShare), maxLatencyFactor*target))
 	// A client needs its pause to take up a new window.
 	if sentAt-w.round.startAt >= max(updateInterval, min(time.Duration(float64(target)/w.window), maxPause)) {
 		w.finishRound(now)
@@ -135,13 +132,19 @@ func (w *creditWindow) recordResult(client *Client, isServed bool, sentAt, admit
 }
 
 func (w *creditWindow) finishRound(now time.Duration) {
-	duration, target := now-w.round.startAt, w.getTargetLatency()
+	duration := now - w.round.startAt
+	w.extraLatency = time.Duration(float64(w.extraLatency) * math.Exp(-float64(duration)/float64(extraLatencyTime)))
+	if latency := w.round.latency.getLatency(); latency > w.getTargetLatency() && w.round.totalLatency < minBacklogCount*duration {
+		// By Little's law so few requests were in progress that they were no queue, and a smaller window could not meet the target.
+		w.extraLatency = min(latency-w.baseLatency, maxExpectedLatency)
+	}
+	target := w.getTargetLatency()
 	// The window itself has slowed the clients during a stall, so one slow round needs no cut.
 	latency := min(w.round.latency.getLatency(), max(w.previousLatency, target))
 	w.previousLatency = w.round.latency.getLatency()
-	w.extraLatency = min(time.Duration(float64(w.extraLatency)*math.Exp(-float64(duration)/float64(extraLatencyTime))), 2*latency)
-	// A pause is many latencies long, and each change of it adds to the latency in full, so it needs smaller steps.
-	exponent := min(max(w.window, 0.25), 1) / 2
+	w.extraLatency = min(w.extraLatency, 2*w.previousLatency)
+	// A pause is many latencies long, and each change of it adds to the latency in full, so a busy node needs smaller steps.
+	exponent := min(max(w.window, 0.25, 1-2*w.queueShare), 1) / 2
 	step := min(max(math.Pow(float64(target)/float64(max(latency, 1)), exponent), minWindowStep), maxWindowStep)
 	window := w.window
 	if latency > target {
@@ -149,18 +152,7 @@ func (w *creditWindow) finishRound(now time.Duration) {
 		meanLatency := w.round.totalLatency / time.Duration(w.round.servedCount)
 		window = min(window, 2*w.highestRate*max(meanLatency, latency).Seconds())
 	}
-	switch {
-	case latency <= target:
-		w.cuts, w.clientRate, window = cutSeries{}, min(window/target.Seconds(), w.highestRate), window*step
-	case w.cuts.addRound(window, float64(w.round.servedCount)/duration.Seconds(), now) && w.idleShare > maxIdleShare/2:
-		// The margin lasts for some rounds. Then smaller windows test whether the latency is still no queue.
-		remaining := min(max(w.round.nodeLatency.getLatency(), latency), maxExpectedLatency)
-		w.extraLatency = max(remaining*5/4-w.baseLatency-targetQueueDelay, 0)
-		w.cuts, window = cutSeries{}, w.clientRate*remaining.Seconds()
-	default:
-		window *= step
-	}
-	w.setWindow(min(max(window, minWindow), maxWindow), now)
+	w.setWindow(min(max(window*step, minWindow), maxWindow), now)
 }
 
 func (w *creditWindow) getCredits(client *Client, now time.Duration) Credits {

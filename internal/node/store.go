@@ -134,7 +134,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	s.startJob(s.confirmAddress)
 	s.startJob(s.pollTopologies)
 	s.startJob(func() { s.health.WatchClientAddress(s.ctx) })
-	s.startJob(func() { s.health.Run(s.ctx) })
+	s.startJob(func() { s.health.Run(s.ctx, s.clientLoops) })
 	s.startJob(s.monitorSpace)
 	s.startJob(func() { s.repairs.Run(s.ctx) })
 	s.startJob(s.clearTailLoss)

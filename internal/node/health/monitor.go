@@ -25,6 +25,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -85,7 +86,9 @@ func NewMonitor(config Config) *Monitor {
 func (m *Monitor) SetTransport(peers *transport.Transport) { m.store.transport = peers }
 
 // Run samples the load and the latencies until ctx ends.
-func (m *Monitor) Run(ctx context.Context) { m.sampler.run(ctx) }
+func (m *Monitor) Run(ctx context.Context, clientLoops []*eventloop.Loop) {
+	m.sampler.run(ctx, clientLoops)
+}
 
 // WatchClientAddress lets peers call the node's client address until ctx ends.
 func (m *Monitor) WatchClientAddress(ctx context.Context) { m.reachability.watchClientAddress(ctx) }
@@ -138,7 +141,7 @@ func (m *Monitor) CannotCallPeers() bool { return m.reachability.cannotCallPeers
 // IsReadingTables reports whether lookups keep the readers busy, as they do while the caches of a new leader are cold.
 func (m *Monitor) IsReadingTables() bool { return m.sampler.isReadingTables.Load() }
 
-// GetUtilization returns the recent utilization of the busiest worker, or that of the cores if it is higher.
+// GetUtilization returns the recent utilization of the busiest of the workers, the client loops, the readers and the cores.
 func (m *Monitor) GetUtilization() float64 {
 	return math.Float64frombits(m.sampler.utilizationBits.Load())
 }

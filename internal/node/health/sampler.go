@@ -40,8 +40,8 @@ type sampler struct {
 
 	// The remaining fields belong to the sampler's goroutine.
 	counters *nodev1.Load
-	// loops is parallel to sample.workers. Separate client loops are not sampled: spread leaders would multiply their connections.
-	loops []sampledLoop
+	// loops is parallel to sample.workers. clientLoops count only in the utilization: spread leaders would multiply their connections.
+	loops, clientLoops []sampledLoop
 	// machineBusyTime was read machineSampleAge ago.
 	machineBusyTime, machineSampleAge time.Duration
 	sentBytes                         uint64
@@ -87,7 +87,10 @@ func (s *sampler) observeSync(duration time.Duration) {
 }
 
 // run samples rarely and sends nothing while neither the node nor a peer has requests.
-func (s *sampler) run(ctx context.Context) {
+func (s *sampler) run(ctx context.Context, clientLoops []*eventloop.Loop) {
+	for _, loop := range clientLoops {
+		s.clientLoops = append(s.clientLoops, sampledLoop{Loop: loop})
+	}
 	for _, w := range s.Workers {
 		s.loops = append(s.loops, sampledLoop{Loop: w.Loop})
 	}
@@ -122,7 +125,11 @@ func (s *sampler) run(ctx context.Context) {
 
 // publishUtilization averages the latest sample with the earlier ones.
 func (s *sampler) publishUtilization() {
-	utilization := s.sample.coreUtilization
+	utilization := max(s.sample.coreUtilization, s.sample.readerUtilization)
+	for index, last := range s.clientLoops {
+		s.clientLoops[index].busyTime = last.GetBusyTime()
+		utilization = max(utilization, float64(s.clientLoops[index].busyTime-last.busyTime)/float64(s.sample.duration))
+	}
 	for _, worker := range s.sample.workers {
 		utilization = max(utilization, worker.utilization)
 	}
