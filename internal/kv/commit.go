@@ -102,7 +102,7 @@ func (e *Evaluator) evaluateOutcome(task *Task, now uint64, scratch *Scratch) *o
 	switch {
 	case holder == nil || !holder.IsLogged || holder.IntentID != step.IntentId && (step.IntentId != 0 || step.Type == request.Commit):
 		e.OpenEntry(now)
-		return &onelogv1.Response{Outcome: request.Applied}
+		return task.newAppliedResponse(0)
 	case step.Type == request.Abort:
 		e.OpenEntry(now)
 		e.beginPart(tagResolution, step.AttemptId)
@@ -116,5 +116,5 @@ func (e *Evaluator) evaluateOutcome(task *Task, now uint64, scratch *Scratch) *o
 		}
 	}
 	e.locks.Release(holder, e.sealedCount)
-	return &onelogv1.Response{Outcome: request.Applied}
+	return task.newAppliedResponse(0)
 }

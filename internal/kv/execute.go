@@ -20,19 +20,35 @@ type write struct {
 	record         keyspace.Record
 }
 
-// singleResponse holds a response with one result in one allocation.
-type singleResponse struct {
+// ResponseMemory holds a response with up to one result.
+type ResponseMemory struct {
 	response onelogv1.Response
 	result   onelogv1.Result
 	results  [1]*onelogv1.Result
 }
 
+func (m *ResponseMemory) buildResponse(outcome onelogv1.Outcome, resultCount int) *onelogv1.Response {
+	m.response = onelogv1.Response{Outcome: outcome}
+	if resultCount == 1 {
+		m.result, m.results[0], m.response.Results = onelogv1.Result{}, &m.result, m.results[:]
+	}
+	return &m.response
+}
+
+// SetResponseMemory lets each evaluation of the task overwrite memory with its response.
+func (t *Task) SetResponseMemory(memory *ResponseMemory) { t.responseMemory = memory }
+
+// newAppliedResponse returns a response with resultCount empty results.
+func (t *Task) newAppliedResponse(resultCount int) *onelogv1.Response {
+	if t.responseMemory != nil && resultCount <= 1 {
+		return t.responseMemory.buildResponse(request.Applied, resultCount)
+	}
+	return newResponse(request.Applied, resultCount)
+}
+
 func newResponse(outcome onelogv1.Outcome, resultCount int) *onelogv1.Response {
 	if resultCount == 1 {
-		single := &singleResponse{}
-		single.results[0] = &single.result
-		single.response.Outcome, single.response.Results = outcome, single.results[:]
-		return &single.response
+		return new(ResponseMemory).buildResponse(outcome, resultCount)
 	}
 	response := &onelogv1.Response{Outcome: outcome, Results: make([]*onelogv1.Result, resultCount)}
 	results := make([]onelogv1.Result, resultCount)
@@ -68,7 +84,7 @@ func NewUnknown(code onelogv1.ErrorCode, message string) *onelogv1.Response {
 func executeOperations(task *Task, time requestTime, lastVersion uint64, scratch *Scratch) *onelogv1.Response {
 	operations := task.Request.Operations
 	scratch.writes, scratch.counters = scratch.writes[:0], scratch.counters[:0]
-	response := newResponse(onelogv1.Outcome_OUTCOME_APPLIED, len(operations))
+	response := task.newAppliedResponse(len(operations))
 	resultBytes := 0
 	for index, operation := range operations {
 		current, isUncommitted := scratch.records[index], false

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
@@ -81,6 +82,9 @@ func (e *Evaluator) holdPart(task *Task, response *onelogv1.Response, now uint64
 		response.IntentId = holder.IntentID
 	default:
 		response.IntentId = e.logIntent(task, scratch)
+		if !slices.ContainsFunc(task.lookups, func(used lookup) bool { return !used.omitsResult }) {
+			response.Results = nil
+		}
 	}
 }
 

@@ -32,6 +32,8 @@ type Task struct {
 	commit *commitTask
 	// expiries is nil until the task finds a due record, or is a sweep.
 	expiries *expiryWork
+	// responseMemory may be nil.
+	responseMemory *ResponseMemory
 
 	// lookups[i] is the record of operation i. Those after the operations are found by name.
 	lookups []lookup

@@ -10,6 +10,7 @@ import (
 	"github.com/dorellpay/onelog/internal/mesh"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/shard"
+	"github.com/dorellpay/onelog/internal/txn"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -74,6 +75,8 @@ type callState struct {
 	direct       directTable
 	channels     channelSet
 	spare        []*servedCall
+	// stepMessage has the request of a step during worker.Call.
+	stepMessage txn.StepMessage
 	// ctx serves the calls with timeout that start before renewalTime of worker.now. A context per call would cost a timer each.
 	ctx         context.Context
 	timeout     time.Duration
@@ -90,11 +93,14 @@ func (q *callState) initialize(shardCount uint32) {
 
 // Call implements shard.Host. A refusal by this node passes through the inbox too.
 func (w *worker) Call(r *shard.Shard, call shard.Call) {
-	pending := pendingCall{source: r, call: call}
-	encodedSize, failure := w.admitCall(&pending)
+	pending, message := pendingCall{source: r, call: call}, call.Request
+	if message == nil {
+		message = w.calls.stepMessage.BuildRequest(&call.Step)
+	}
+	encodedSize, failure := w.admitCall(&pending, message)
 	if failure != nil {
-		(&routedCall{pendingCall: pending, worker: w}).postResponse(request.NewRefusal(call.Request.Id, failure))
-	} else if !w.sendDirectCall(&pending, encodedSize) {
+		(&routedCall{pendingCall: pending, worker: w}).postResponse(request.NewRefusal(message.Id, failure))
+	} else if !w.sendDirectCall(&pending, message, encodedSize) {
 		w.routeCall(pending)
 	}
 }
@@ -102,7 +108,11 @@ func (w *worker) Call(r *shard.Shard, call shard.Call) {
 func (w *worker) routeCall(pending pendingCall) {
 	w.store.node.metrics.routedCallCount.Add(1)
 	call, routed := &pending.call, &routedCall{pendingCall: pending, worker: w}
-	w.store.config.SendCall(w.getCallContext(call.Timeout), call.Class, pending.target, call.Request, routed.postResponse)
+	message := call.Request
+	if message == nil {
+		message = new(txn.StepMessage).BuildRequest(&call.Step)
+	}
+	w.store.config.SendCall(w.getCallContext(call.Timeout), call.Class, pending.target, message, routed.postResponse)
 }
 
 // getCallContext returns a context that ends after timeout, or up to 1/sharedTimeoutDivisor of that later.
@@ -153,12 +163,12 @@ func (q *callState) recordResponse(target uint32, failure *onelogv1.Error) {
 }
 
 // admitCall finds the shard that a call goes to, and charges it.
-func (w *worker) admitCall(pending *pendingCall) (encodedSize int, failure *onelogv1.Error) {
+func (w *worker) admitCall(pending *pendingCall, message *onelogv1.Request) (encodedSize int, failure *onelogv1.Error) {
 	if version := w.GetFormatVersion(); version < callFormatVersion {
 		return 0, request.NewError(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"a request across shards needs format version %d, and the cluster has %d: finish the upgrade", callFormatVersion, version)
 	}
-	message, class := pending.call.Request, pending.call.Class
+	class := pending.call.Class
 	// The operations of a step were validated with their transaction.
 	slot := uint16(message.Step.GetSlot())
 	if message.Step == nil {
@@ -169,6 +179,7 @@ func (w *worker) admitCall(pending *pendingCall) (encodedSize int, failure *onel
 	resultSize := len(message.Operations) * request.ResultOverhead
 	if request.MayHaveLargeResults(message) {
 		message.MaxResultSize = max(message.MaxResultSize, request.SmallResultSize)
+		pending.call.Step.MaxResultSize = message.MaxResultSize
 		// The home of a transaction has reserved what a vote has beyond that.
 		if resultSize = int(message.MaxResultSize); message.Step != nil {
 			resultSize = request.SmallResultSize

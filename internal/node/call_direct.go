@@ -2,6 +2,7 @@ package node
 
 import (
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/txn"
 	"github.com/dorellpay/onelog/internal/wire"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -33,18 +34,18 @@ type directTable struct {
 	// The budgets bound calls. freeIndexes is a stack, so the elements in use stay in the CPU cache.
 	calls       []directCall
 	freeIndexes []uint32
-	// commitResponse is the memory of each response to a commit.
-	commitResponse onelogv1.Response
+	// response is the memory of each response.
+	response onelogv1.Response
 }
 
 // isLazyStep reports whether no client waits for a step.
-func isLazyStep(step *onelogv1.Step) bool { return step.GetType() == request.Commit }
+func isLazyStep(stepType onelogv1.Step_Type) bool { return stepType == request.Commit }
 
-// sendDirectCall reports whether it has taken an admitted call, whose request has encodedSize.
-func (w *worker) sendDirectCall(pending *pendingCall, encodedSize int) (isSent bool) {
+// sendDirectCall reports whether it has taken an admitted call, whose message has encodedSize.
+func (w *worker) sendDirectCall(pending *pendingCall, message *onelogv1.Request, encodedSize int) (isSent bool) {
 	t, call := &w.calls.direct, &pending.call
 	leaderID, mustRoute := t.leaderIDs[pending.target], w.store.config.MustRouteCall
-	if leaderID == 0 || call.Request.Step == nil || pending.size+int(call.Request.MaxResultSize) > maxDirectCallSize || mustRoute != nil && mustRoute() {
+	if leaderID == 0 || call.Request != nil || pending.size+int(message.MaxResultSize) > maxDirectCallSize || mustRoute != nil && mustRoute() {
 		return false
 	}
 	channel := w.findChannel(leaderID)
@@ -61,7 +62,7 @@ func (w *worker) sendDirectCall(pending *pendingCall, encodedSize int) (isSent b
 	channel.pendingCount++
 	w.appendCall(channel, &wire.CallHeader{
 		ID: direct.getID(index), Shard: pending.target, Class: uint8(call.Class), SourceShard: pending.source.GetShard(), TimeoutMs: timeoutMs, Size: encodedSize,
-	}, call.Request, isLazyStep(call.Request.Step))
+	}, message, isLazyStep(call.Step.Type))
 	return true
 }
 
@@ -82,15 +83,11 @@ func (w *worker) handleDirectResponse(channel *callChannel, id uint64, encoded [
 	if int(index) >= len(t.calls) || t.calls[index].channel != channel || t.calls[index].getID(index) != id {
 		return
 	}
-	pending, response := t.takeCall(index), &t.commitResponse
-	if pending.call.Request.Step.Type == request.Commit {
-		*response = onelogv1.Response{}
-	} else {
-		response = new(onelogv1.Response)
-	}
+	pending, response := t.takeCall(index), &t.response
+	*response = onelogv1.Response{}
 	// The copy keeps no frame alive.
 	if err := response.UnmarshalVT(encoded); err != nil {
-		response = newUnknownResponse(pending.call.Request, request.NewRefusalError(request.ReasonConnectionFailed, "decode the response: "+err.Error()))
+		response = newUnknownResponse(&pending.call.Step, request.NewRefusalError(request.ReasonConnectionFailed, "decode the response: "+err.Error()))
 	}
 	w.endDirectCall(&pending, response)
 }
@@ -100,7 +97,7 @@ func (w *worker) endDirectCall(pending *pendingCall, response *onelogv1.Response
 	if failure := response.Error; failure != nil && request.IsTransient(response) &&
 		failure.Code != onelogv1.ErrorCode_ERROR_CODE_OVERLOADED && failure.Reason != request.ReasonKeyLocked {
 		w.calls.direct.leaderIDs[pending.target] = 0
-		isRepeatable := response.Outcome == request.NotApplied || pending.call.Request.Step.Type != request.Prepare
+		isRepeatable := response.Outcome == request.NotApplied || pending.call.Step.Type != request.Prepare
 		if isRepeatable && failure.Code != onelogv1.ErrorCode_ERROR_CODE_TIMEOUT {
 			w.routeCall(*pending)
 			return
@@ -110,8 +107,8 @@ func (w *worker) endDirectCall(pending *pendingCall, response *onelogv1.Response
 }
 
 // newUnknownResponse ends a call that may have reached its shard.
-func newUnknownResponse(message *onelogv1.Request, failure *onelogv1.Error) *onelogv1.Response {
-	if request.IsRead(message) {
+func newUnknownResponse(step *txn.Step, failure *onelogv1.Error) *onelogv1.Response {
+	if request.IsRead(&onelogv1.Request{Operations: step.Operations}) {
 		return request.NewRefusal(0, failure)
 	}
 	return &onelogv1.Response{Outcome: request.Unknown, Error: failure}
@@ -152,7 +149,7 @@ func (w *worker) abandonDirectCalls(getFailure func(*directCall) *onelogv1.Error
 		}
 		if failure := getFailure(&t.calls[index]); failure != nil {
 			pending := t.takeCall(index)
-			w.endDirectCall(&pending, newUnknownResponse(pending.call.Request, failure))
+			w.endDirectCall(&pending, newUnknownResponse(&pending.call.Step, failure))
 		}
 	}
 }

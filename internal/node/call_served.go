@@ -1,20 +1,36 @@
 package node
 
 import (
+	"cmp"
 	"math/rand/v2"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/shard"
 	"github.com/dorellpay/onelog/internal/wire"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// maxSpareCallCount bounds the servedCalls that a worker keeps for reuse.
-const maxSpareCallCount = 1024
+const (
+	// maxSpareCallCount bounds the servedCalls that a worker keeps for reuse.
+	maxSpareCallCount = 1024
+	// operationTag begins an element of Request.operations.
+	operationTag = 2<<3 | byte(protowire.BytesType)
+)
 
 // servedCall is a direct call at the worker of its target, from its frame until its response is queued.
 type servedCall struct {
+	servedRequest
+	// These are cleared when they are used, because a commit needs neither an operation nor a result.
+	firstOperation onelogv1.Operation
+	responseMemory kv.ResponseMemory
+}
+
+// servedRequest is the part of a servedCall that every call uses.
+type servedRequest struct {
 	task    shard.Task
 	request onelogv1.Request
 	step    onelogv1.Step
@@ -34,6 +50,7 @@ func (w *worker) serveCall(channel *callChannel, header *wire.CallHeader, encode
 	}
 	task := &c.task
 	w.store.initializeTask(task, &Call{Shard: header.Shard, Class: request.Class(header.Class), Request: &c.request, Sink: c, TimeoutMs: header.TimeoutMs}, w.now)
+	task.SetResponseMemory(&c.responseMemory)
 	if rand.N(traceInterval) == 0 {
 		task.Trace = shard.NewTrace()
 	}
@@ -53,13 +70,12 @@ func (w *worker) newServedCall() (c *servedCall) {
 		return new(servedCall)
 	}
 	c, w.calls.spare = spare[len(spare)-1], spare[:len(spare)-1]
-	*c = servedCall{request: onelogv1.Request{Operations: c.request.Operations}}
+	c.servedRequest = servedRequest{request: onelogv1.Request{Operations: c.request.Operations}}
 	return c
 }
 
 func (c *servedCall) decodeRequest(header *wire.CallHeader, encoded []byte) *onelogv1.Error {
-	c.request.Step = &c.step
-	if err := c.request.UnmarshalVTUnsafe(encoded); err != nil {
+	if err := c.unmarshalRequest(encoded); err != nil {
 		return request.NewInvalidError("decode a call of %d bytes: %v", len(encoded), err)
 	}
 	slot, failure := request.Validate(&c.request)
@@ -70,11 +86,25 @@ func (c *servedCall) decodeRequest(header *wire.CallHeader, encoded []byte) *one
 	return failure
 }
 
+// unmarshalRequest allocates nothing for a step with up to one operation, which its sender encodes first.
+func (c *servedCall) unmarshalRequest(encoded []byte) error {
+	c.request.Step = &c.step
+	if len(encoded) > 0 && encoded[0] == operationTag {
+		decoder := wire.NewDecoder(encoded[1:])
+		c.firstOperation, c.request.Operations = onelogv1.Operation{}, append(c.request.Operations, &c.firstOperation)
+		if err := cmp.Or(c.firstOperation.UnmarshalVTUnsafe(decoder.ReadBytes()), decoder.Err()); err != nil {
+			return err
+		}
+		encoded = encoded[len(encoded)-decoder.Len():]
+	}
+	return c.request.UnmarshalVTUnsafe(encoded)
+}
+
 // Reply implements shard.Sink. The worker is done with the task before it handles the next frame, which may reuse c.
 func (c *servedCall) Reply(response *onelogv1.Response) {
 	w := c.worker
 	c.response.Size = response.SizeVT()
-	w.appendCall(c.channel, &c.response, response, isLazyStep(&c.step))
+	w.appendCall(c.channel, &c.response, response, isLazyStep(c.step.Type))
 	if clear(c.request.Operations); len(w.calls.spare) < maxSpareCallCount {
 		c.request.Operations, w.calls.spare = c.request.Operations[:0], append(w.calls.spare, c)
 	}

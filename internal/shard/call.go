@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/txn"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -25,10 +26,12 @@ type Call struct {
 	// Request must not change until the response. Results beyond its MaxResultSize, or beyond
 	// request.SmallResultSize if that is more, are refused with ERROR_CODE_RESULT_LIMIT.
 	Request *onelogv1.Request
+	// Step applies if Request is nil.
+	Step txn.Step
 	// Timeout ends the attempts to reach a leader, and starts again once if a direct one fails.
 	// A write that one has proposed on this node is still awaited.
 	Timeout time.Duration
-	// OnResponse must not keep the response to a commit.
+	// OnResponse may keep the fields of the response to a Step, but not that response.
 	OnResponse func(*onelogv1.Response)
 
 	leadership *leadership

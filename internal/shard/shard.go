@@ -37,7 +37,7 @@ type Host interface {
 	ScanRecords(s *Shard, task *Task)
 	// ComputeChecksum takes a view now, and checksums it in the background.
 	ComputeChecksum(s *Shard)
-	// Call delivers call.Request, and then calls s.ResumeCall exactly once, unless the worker stops.
+	// Call delivers call.Request or call.Step, and then calls s.ResumeCall exactly once, unless the worker stops.
 	Call(s *Shard, call Call)
 	// IsShardSilent reports whether the latest call to shard has timed out without any answer.
 	IsShardSilent(shard uint32) bool

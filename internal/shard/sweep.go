@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/txn"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -61,7 +62,10 @@ func (s *Shard) resumeSweep(task *Task, err error) {
 	for _, key := range task.GetLockedKeys() {
 		// The check reveals nothing of the record.
 		check := &onelogv1.Operation{Type: request.Check, Key: key, Condition: onelogv1.Condition_CONDITION_ABSENT}
-		transactionHost{s}.SendStep(request.ClassParticipant, &onelogv1.Request{Operations: []*onelogv1.Operation{check}}, func(*onelogv1.Response) {})
+		s.StartCall(&Call{
+			Class: request.ClassParticipant, Request: &onelogv1.Request{Operations: []*onelogv1.Operation{check}},
+			Timeout: txn.CallTimeout, OnResponse: func(*onelogv1.Response) {},
+		})
 	}
 	l.evaluator.FinishSweep(&task.Task)
 	l.sweeper.task, l.sweeper.minAppliedCount = nil, l.sealedCount

@@ -22,8 +22,8 @@ type WaitObserver interface {
 // transactionHost implements txn.Host, and keeps those methods from the shard's callers.
 type transactionHost struct{ *Shard }
 
-func (s transactionHost) SendStep(class request.Class, message *onelogv1.Request, onResponse func(*onelogv1.Response)) {
-	s.StartCall(&Call{Class: class, Request: message, Timeout: txn.CallTimeout, OnResponse: onResponse})
+func (s transactionHost) SendStep(class request.Class, step txn.Step, onResponse func(*onelogv1.Response)) {
+	s.StartCall(&Call{Class: class, Step: step, Timeout: txn.CallTimeout, OnResponse: onResponse})
 }
 
 func (s transactionHost) ResumeTransaction(t *txn.Transaction) { s.startTask(t.Owner.(*Task)) }

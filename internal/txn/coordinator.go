@@ -61,7 +61,7 @@ func (c *Coordinator) BeginAttempt(t *Transaction) {
 	t.attemptID, t.phase, t.isWounded, t.decision = max(rand.Uint64(), 1), phaseVoting, false, nil
 	c.attempts[t.attemptID] = t
 	for index := range t.parts {
-		t.parts[index].vote = nil
+		t.parts[index].vote = vote{}
 	}
 	c.requestMissingVotes(t)
 }
@@ -73,7 +73,7 @@ func (c *Coordinator) requestMissingVotes(t *Transaction) {
 	t.pendingCount, t.hasNewVote, t.refusal = 0, false, nil
 	resultSize := t.GetVoteBytes()
 	for index := range t.parts {
-		if p := &t.parts[index]; p.vote == nil && resultSize <= request.MaxResultSize {
+		if p := &t.parts[index]; !p.hasVote() && resultSize <= request.MaxResultSize {
 			t.pendingCount, resultSize = t.pendingCount+1, resultSize+int(p.maxResultSize)
 			c.requestVote(t, p)
 		}
@@ -114,10 +114,9 @@ func (c *Coordinator) requestVote(t *Transaction, p *part) {
 	if t.isRead {
 		stepType = request.Lock
 	}
-	message := t.firstStep.buildStep(stepType, p.slot, attemptID, 0)
-	message.Operations, message.MaxResultSize = p.operations, p.maxResultSize
-	message.Step.SenderSlot, message.Step.Priority = uint32(t.homeSlot), t.Priority
-	c.host.SendStep(request.ClassParticipant, message, func(vote *onelogv1.Response) { c.handleVote(t, p, attemptID, vote) })
+	step := newStep(stepType, p.slot, attemptID, 0)
+	step.Operations, step.MaxResultSize, step.SenderSlot, step.Priority = p.operations, p.maxResultSize, t.homeSlot, t.Priority
+	c.host.SendStep(request.ClassParticipant, step, func(vote *onelogv1.Response) { c.handleVote(t, p, attemptID, vote) })
 }
 
 func (c *Coordinator) handleVote(t *Transaction, p *part, attemptID uint64, vote *onelogv1.Response) {
@@ -128,7 +127,7 @@ func (c *Coordinator) handleVote(t *Transaction, p *part, attemptID uint64, vote
 	switch requiredSize := vote.Error.GetRequiredResultSize(); {
 	case !isCurrent:
 	case isValid:
-		p.vote, t.hasNewVote = vote, true
+		p.vote, t.hasNewVote = copyVote(vote), true
 		c.endStep(t)
 	case vote.Outcome == request.NotApplied && requiredSize > p.maxResultSize:
 		p.maxResultSize, t.hasNewVote, t.hasLargeVote = requiredSize, true, true
@@ -144,10 +143,14 @@ func (c *Coordinator) handleVote(t *Transaction, p *part, attemptID uint64, vote
 	}
 }
 
+func copyVote(response *onelogv1.Response) vote {
+	return vote{outcome: response.Outcome, failedIndex: response.FailedIndex, intentID: response.IntentId, results: response.Results, failure: response.Error}
+}
+
 // isValidVote reports whether a shard has evaluated operationCount operations, to whatever outcome.
 func isValidVote(vote *onelogv1.Response, operationCount int) bool {
 	if vote.Outcome == request.Applied {
-		return vote.IntentId != 0 && len(vote.Results) == operationCount
+		return vote.IntentId != 0 && (len(vote.Results) == operationCount || len(vote.Results) == 0)
 	}
 	return request.IsStorable(vote) && int(vote.FailedIndex) < operationCount
 }
@@ -180,8 +183,8 @@ func (c *Coordinator) removeAttempt(t *Transaction) {
 // abortAttempt leaves a part without a vote to handleVote.
 func (c *Coordinator) abortAttempt(t *Transaction) {
 	for index := range t.parts {
-		if p := &t.parts[index]; p.vote.GetIntentId() != 0 && t.phase != phaseUnlocking {
-			c.abortPart(t, p, t.attemptID, p.vote.IntentId)
+		if p := &t.parts[index]; p.vote.intentID != 0 && t.phase != phaseUnlocking {
+			c.abortPart(t, p, t.attemptID, p.vote.intentID)
 		}
 	}
 	c.removeAttempt(t)
@@ -240,7 +243,7 @@ func (c *Coordinator) EndAttempt(t *Transaction, response *onelogv1.Response) (i
 	}
 	for index := range t.parts {
 		p := &t.parts[index]
-		c.host.SendStep(request.ClassInternal, newStep(request.Unlock, p.slot, attemptID, p.vote.IntentId), onResponse)
+		c.host.SendStep(request.ClassInternal, newStep(request.Unlock, p.slot, attemptID, p.vote.intentID), onResponse)
 	}
 	return true
 }

@@ -22,10 +22,9 @@ type decision struct {
 	// pendingCount counts the parts whose commit is not acknowledged.
 	pendingCount int
 
-	// These back parts and the first commit, so that a transfer needs one allocation.
+	// These back parts, so that a transfer needs one allocation.
 	inlinePointers [1]*nodev1.Decision_Part
 	inlinePart     nodev1.Decision_Part
-	firstStep      stepMessage
 }
 
 func (d *decision) listsIntent(query *onelogv1.Step) bool {
@@ -81,8 +80,8 @@ func (c *Coordinator) sendCommits(applied *decision) {
 
 func (c *Coordinator) sendCommit(next commit) {
 	d := next.decision
-	message := d.firstStep.buildStep(request.Commit, uint16(next.part.Slot), d.attemptID, next.part.IntentId)
-	c.host.SendStep(request.ClassInternal, message, func(response *onelogv1.Response) {
+	step := newStep(request.Commit, uint16(next.part.Slot), d.attemptID, next.part.IntentId)
+	c.host.SendStep(request.ClassInternal, step, func(response *onelogv1.Response) {
 		if response.Outcome != request.Applied {
 			c.failed = append(c.failed, next)
 		} else if d.pendingCount--; d.pendingCount == 0 {

@@ -58,7 +58,7 @@ func (p Participant) sendQuery(holder *lock.Holder, onEnd func()) {
 		stepType = request.Wound
 	}
 	query := newStep(stepType, holder.HomeSlot, holder.AttemptID, holder.IntentID)
-	query.Step.SenderSlot, query.Step.PreparedAtMs = uint32(slot), p.Intents.GetPrepareTime(holder.AttemptID)
+	query.SenderSlot, query.PreparedAtMs = slot, p.Intents.GetPrepareTime(holder.AttemptID)
 	p.Caller.SendStep(request.ClassInternal, query, func(answer *onelogv1.Response) {
 		switch {
 		case !p.isHeld(holder):

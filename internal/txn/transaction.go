@@ -22,11 +22,6 @@ const (
 	MaxStepWaitMs = 800
 )
 
-// Caller sends steps, under the rules of shard.Call.
-type Caller interface {
-	SendStep(class request.Class, message *onelogv1.Request, onResponse func(*onelogv1.Response))
-}
-
 // phase is the progress of a transaction's current attempt.
 type phase uint8
 
@@ -46,9 +41,20 @@ type part struct {
 	slot          uint16
 	operations    []*onelogv1.Operation
 	maxResultSize uint32
-	// vote is nil until the shard has evaluated the operations in the current attempt.
-	vote *onelogv1.Response
+	vote          vote
 }
+
+// vote has the fields of a shard's response to its part. It is zero until that shard has evaluated the operations in the current attempt.
+type vote struct {
+	outcome     onelogv1.Outcome
+	failedIndex uint32
+	intentID    uint64
+	// results is empty if the operations have succeeded, and all omit their results.
+	results []*onelogv1.Result
+	failure *onelogv1.Error
+}
+
+func (p *part) hasVote() bool { return p.vote.outcome != onelogv1.Outcome_OUTCOME_UNSPECIFIED }
 
 // route locates an operation in Transaction.parts.
 type route struct {
@@ -81,11 +87,10 @@ type Transaction struct {
 	isWounded bool
 	decision  *decision
 
-	// These back the slices above and the first step, so that a transfer needs one allocation.
+	// These back the slices above, so that a transfer needs one allocation.
 	inlineParts      [1]part
 	inlineRoutes     [2]route
 	inlineOperations [1]*onelogv1.Operation
-	firstStep        stepMessage
 }
 
 // New returns a transaction in which every operation of message belongs to the home, until AddOperation.
@@ -121,19 +126,20 @@ func (t *Transaction) HasPartIn(matches func(shard uint32) bool) bool {
 func (t *Transaction) GetAttemptID() uint64 { return t.attemptID }
 
 // GetVote returns what another shard has answered to the operation at index: its result, or the response that ends the
-// transaction. Both are nil if a later operation of that shard has failed, or if the other votes exceed request.MaxResultSize.
+// transaction. Both are nil if that shard has no results, if a later one of its operations has failed, or if the other
+// votes exceed request.MaxResultSize.
 func (t *Transaction) GetVote(index int) (result *onelogv1.Result, failure *onelogv1.Response) {
 	if !t.HasVotes() {
 		panic("a transaction is evaluated without its votes")
 	}
 	route := t.routes[index]
-	switch vote := t.parts[route.partNumber-1].vote; {
-	case vote == nil:
+	switch p := &t.parts[route.partNumber-1]; {
+	case !p.hasVote(), p.vote.outcome == request.Applied && len(p.vote.results) == 0:
 		return nil, nil
-	case vote.Outcome == request.Applied:
-		return vote.Results[route.position], nil
-	case vote.FailedIndex == uint32(route.position):
-		return nil, &onelogv1.Response{Outcome: vote.Outcome, Results: vote.Results, Error: vote.Error}
+	case p.vote.outcome == request.Applied:
+		return p.vote.results[route.position], nil
+	case p.vote.failedIndex == uint32(route.position):
+		return nil, &onelogv1.Response{Outcome: p.vote.outcome, Results: p.vote.results, Error: p.vote.failure}
 	default:
 		return nil, nil
 	}
@@ -142,7 +148,7 @@ func (t *Transaction) GetVote(index int) (result *onelogv1.Result, failure *onel
 // GetVoteBytes returns the size of the values in the votes so far.
 func (t *Transaction) GetVoteBytes() (size int) {
 	for index := range t.parts {
-		for _, result := range t.parts[index].vote.GetResults() {
+		for _, result := range t.parts[index].vote.results {
 			size += len(result.Value)
 		}
 	}
@@ -155,34 +161,13 @@ func (t *Transaction) Decide(logged *nodev1.Decision) {
 	d.parts = d.inlinePointers[:0]
 	for index := range t.parts {
 		p, decided := &t.parts[index], &d.inlinePart
-		if !t.HasVotes() || p.vote.IntentId == 0 {
+		if !t.HasVotes() || p.vote.intentID == 0 {
 			panic("a transaction commits without an intent of each part")
 		}
 		if index > 0 {
 			decided = new(nodev1.Decision_Part)
 		}
-		decided.Slot, decided.IntentId, d.parts = uint32(p.slot), p.vote.IntentId, append(d.parts, decided)
+		decided.Slot, decided.IntentId, d.parts = uint32(p.slot), p.vote.intentID, append(d.parts, decided)
 	}
 	t.decision, logged.HomeSlot, logged.Parts = d, uint32(t.homeSlot), d.parts
 }
-
-// stepMessage is the memory of a step.
-type stepMessage struct {
-	request onelogv1.Request
-	step    onelogv1.Step
-}
-
-// buildStep uses m only the first time, because a step must not change before its response.
-func (m *stepMessage) buildStep(stepType onelogv1.Step_Type, slot uint16, attemptID, intentID uint64) *onelogv1.Request {
-	if m.request.Step != nil {
-		m = new(stepMessage)
-	}
-	m.request.Step, m.step.Type, m.step.Slot, m.step.AttemptId, m.step.IntentId = &m.step, stepType, uint32(slot), attemptID, intentID
-	return &m.request
-}
-
-func newStep(stepType onelogv1.Step_Type, slot uint16, attemptID, intentID uint64) *onelogv1.Request {
-	return new(stepMessage).buildStep(stepType, slot, attemptID, intentID)
-}
-
-func ignoreResponse(*onelogv1.Response) {}
