@@ -139,6 +139,8 @@ func (r *reconciler) runRounds(ctx context.Context) {
 
 func (r *reconciler) getPollInterval() time.Duration {
 	switch {
+	case r.isConfirmed && r.planner.AwaitsShardRates():
+		return 0
 	case !r.isConfirmed || !r.planner.IsIdle():
 		return busyPollInterval
 	case r.planner.IsUnderLoad():

@@ -92,8 +92,12 @@ func (p *Planner) observeLoad(node *nodeState) {
 	if node.load.observeCounters(node.status.GetLoad()); node.load.isSaturated() && !wasSaturated || node.load.isBusyWithCalls() && !wasBusy {
 		// Only a poll with replicas shows which shards the node leads, and their rates.
 		p.RequestFullPoll()
+		p.awaitsShardRates = true
 	}
 }
+
+// AwaitsShardRates reports whether a node has become so busy since the last StartRound that the next one should not wait.
+func (p *Planner) AwaitsShardRates() bool { return p.awaitsShardRates }
 
 // IsUnderLoad reports whether some node is so busy that the caller should poll every LoadPollInterval.
 func (p *Planner) IsUnderLoad() bool {

@@ -89,11 +89,12 @@ type Planner struct {
 	copysets         []copysetState
 	swaps            swapState
 	// unsettled lists the shards that may need an action, most urgent first.
-	unsettled       []uint32
-	round           uint64
-	nextFullRound   uint64
-	nextPublishTime time.Time
-	hasFormerStores bool
+	unsettled        []uint32
+	round            uint64
+	nextFullRound    uint64
+	nextPublishTime  time.Time
+	hasFormerStores  bool
+	awaitsShardRates bool
 }
 
 // New returns a planner that knows no node's status yet.
@@ -110,7 +111,7 @@ func New(plan *adminv1.Plan, replacementDelay time.Duration) *Planner {
 // StartRound returns a poll for each node that has none in flight. Each must be
 // passed to Update or Discard once it has finished.
 func (p *Planner) StartRound() []Poll {
-	p.round++
+	p.round, p.awaitsShardRates = p.round+1, false
 	isFull := p.round >= p.nextFullRound || !p.IsIdle()
 	if isFull {
 		p.nextFullRound = p.round + fullPollRounds

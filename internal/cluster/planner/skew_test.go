@@ -81,3 +81,14 @@ func TestPlanner_GivesAHotShardOfALoadOfCallsItsOwnLeaderWhileItIsHot(t *testing
 	require.Equal(t, 1, m.countLeaders())
 	require.False(t, m.plan.Topology.Shards[1].IsLeaderPinned)
 }
+
+func TestPlanner_AwaitsShardRatesOnlyInTheRoundInWhichANodeBecomesBusyWithCalls(t *testing.T) {
+	m, planner := newLoadedModel(t, 5)
+	callLoad := modelLoad{worker: 0.8, cores: 0.1, requestRate: 40_000, callRate: 20_000}
+	var awaited []bool
+	for _, load := range []modelLoad{{}, callLoad, callLoad, {}, callLoad} {
+		m.runUnderLoad(planner, time.Second, applyToAll(load))
+		awaited = append(awaited, planner.AwaitsShardRates())
+	}
+	require.Equal(t, []bool{false, true, false, false, true}, awaited)
+}
