@@ -23,13 +23,15 @@ type consumer struct {
 	batches []*onelogv1.ChangeBatch
 }
 
+func (c *consumer) addBatch(batch *onelogv1.ChangeBatch) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.batches = append(c.batches, batch)
+}
+
 func (l library) startConsumer(t *testing.T, to target, options *onelogv1.ChangesRequest) *consumer {
 	c := &consumer{}
-	to.feed, to.handleBatch = options, func(batch *onelogv1.ChangeBatch) {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.batches = append(c.batches, batch)
-	}
+	to.feed, to.handleBatch = options, c.addBatch
 	l.startDriver(t, to)
 	return c
 }

@@ -98,6 +98,7 @@ public final class Driver {
       Resolution resolution = client.resolve(request.getOperations(0).getKey().toStringUtf8(), options);
       Kv.Response.Builder status = resolution.failure().map(Driver::convertFailure).orElse(response);
       response.getResolutionBuilder().setOutcome(status.getOutcome()).setError(status.getError());
+      response.setFailedIndex(status.getFailedIndex()).addAllResults(status.getResultsList());
       return resolution.records();
     }
     List<Operation> operations = request.getOperationsList().stream().map(Driver::createOperation).toList();

@@ -64,8 +64,8 @@ async function executeRequest({ operations, scan, idempotency, consistency, time
     response.results = (await client.transact(operations.map((step) => callMethod(onelog.Operation, step)), options)).map(convertRecord);
   } else if (operations[0].type === kv.OperationType.RESOLVE) {
     const { error, records } = await client.resolve(decodeText(operations[0].key), options.idempotencyKey!, options);
-    response.resolution = kv.Resolution.create(error ? convertError(error) : { outcome: kv.Outcome.APPLIED });
-    response.results = records.map(convertRecord);
+    const status = error ? convertError(error) : { ...response, results: records.map(convertRecord) };
+    Object.assign(response, { resolution: kv.Resolution.create(status), results: status.results, failedIndex: status.failedIndex });
   } else {
     response.results = [convertRecord(await callMethod<Promise<onelog.StoredRecord | undefined | void>>(client, operations[0], options))];
   }
