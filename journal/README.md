@@ -70,6 +70,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | overload | [Memory and connections of clients](request-memory.md) | current |
 | overload | [A shard that cannot flush](throttling.md) | current |
 | performance | [Paced event loops in nodes and clients, and prefetches in followers](cpu-per-request.md) | current |
+| performance | [The manual has only figures of its own release](earlier-figures.md) | current |
 | performance | [The event loop, and the tail that remains](event-loop.md) | current |
 | performance | [When a worker's cycle ends](group-commit.md) | current |
 | performance | [Large values](large-values.md) | current |
