@@ -128,7 +128,11 @@ func (c *Controller) AdmitRequest(request Request, now time.Duration) (isAdmitte
 	defer c.mutex.Unlock()
 	c.recordArrival(&request, now)
 	selected := c.getBacklog(request.IsRead)
-	if c.credits.isExceededBy(request.Client, now) || selected.wouldMissDeadline(&request) {
+	if isLate := selected.wouldMissDeadline(&request); isLate || c.credits.isExceededBy(request.Client, now) {
+		if isLate {
+			// The refusal returns the credit, which would otherwise cause another refusal in each round trip.
+			request.Client.resumeAt = now + targetQueueDelay
+		}
 		c.startLimiting(now)
 		c.credits.limitedAt = now
 		c.credits.recordResult(request.Client, false, now, now)

@@ -266,3 +266,41 @@ func TestController_KeepsAMinimumWindowOnABusyNodeWithSlowCommits(t *testing.T) 
 		require.Greater(t, len(during.latencies), 10_000*minBacklogCount/60, "%d clients", clientCount)
 	}
 }
+
+// The node's disk is the bottleneck, so it is idle, and its target is above what the timeout allows.
+func TestController_LeavesTheSheddingToClientsIfAnIdleNodeHasAQueue(t *testing.T) {
+	for _, timeout := range []time.Duration{300 * time.Millisecond, time.Minute} {
+		var controller Controller
+		controller.GetUtilization = func() float64 { return 0.2 }
+		request, now := Request{Client: new(Client), Timeout: timeout}, time.Hour
+		var admittedAt []time.Duration
+		refusedCount, servedCount := 0, 0
+		for step := range 15_000 {
+			if now += time.Millisecond; step == 10_000 {
+				refusedCount, servedCount = 0, 0
+			}
+			// Each refusal returns its credit after a round trip of 1 ms.
+			freeCount := 30
+			if credits := controller.GetCredits(request.Client, now); credits.Pause > 0 {
+				freeCount = 0
+			} else if credits.Count != 0 {
+				freeCount = min(freeCount, int(credits.Count)-len(admittedAt))
+			}
+			controller.RecordShed(0, uint32(30-max(freeCount, 0)), now)
+			for range freeCount {
+				if controller.AdmitRequest(request, now) {
+					admittedAt = append(admittedAt, now)
+				} else {
+					refusedCount++
+				}
+			}
+			for range min(len(admittedAt), 5) {
+				controller.FinishRequest(request, ResultServed, admittedAt[0], now)
+				admittedAt, servedCount = admittedAt[1:], servedCount+1
+			}
+		}
+		t.Logf("timeout %v: %d served, %d refused by the node", timeout, servedCount, refusedCount)
+		require.Equal(t, 25_000, servedCount, "timeout %v", timeout)
+		require.Less(t, refusedCount, servedCount, "timeout %v", timeout)
+	}
+}

@@ -24,8 +24,8 @@ const (
 	maxLatencyFactor = 4
 	// A node that is not busy waits for a disk, a peer or the scheduler, and fewer requests would only lower its throughput.
 	// Below fullUtilization, the share of a latency that counts as a queue therefore falls with the power
-	// utilizationExponent, until the target allows maxExpectedLatency.
-	fullUtilization, utilizationExponent = 0.95, 10
+	// utilizationExponent, until the target allows idleTargetLatency. That is below the latency at which the node refuses.
+	fullUtilization, utilizationExponent, idleTargetLatency = 0.95, 10, maxExpectedLatency * 2 / 3
 	// extraLatencyTime is the time constant with which a latency that is no queue is forgotten.
 	extraLatencyTime = 8 * time.Second
 )
@@ -77,7 +77,7 @@ func (w *creditWindow) getTargetLatency() time.Duration {
 func (w *creditWindow) drawFraction() float64 { return float64(w.random.Uint64()>>11) / (1 << 53) }
 
 func (w *creditWindow) setUtilization(utilization float64) {
-	w.queueShare = max(math.Pow(min(utilization/fullUtilization, 1), utilizationExponent), float64(targetQueueDelay)/float64(maxExpectedLatency))
+	w.queueShare = max(math.Pow(min(utilization/fullUtilization, 1), utilizationExponent), min(float64(w.baseLatency+targetQueueDelay)/float64(idleTargetLatency), 1))
 }
 
 func (w *creditWindow) setWindow(window float64, now time.Duration) {
@@ -147,7 +147,7 @@ func (w *creditWindow) finishRound(now time.Duration) {
 	exponent := min(max(w.window, 0.25, 1-2*w.queueShare), 1) / 2
 	step := min(max(math.Pow(float64(target)/float64(max(latency, 1)), exponent), minWindowStep), maxWindowStep)
 	window := w.window
-	if latency > target {
+	if latency > target && w.limitedAt <= w.round.startAt {
 		// A cut of a window that no client fills would have no effect.
 		meanLatency := w.round.totalLatency / time.Duration(w.round.servedCount)
 		window = min(window, 2*w.highestRate*max(meanLatency, latency).Seconds())
