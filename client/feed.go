@@ -107,8 +107,8 @@ func (c *Client) readNodeChanges(ctx context.Context, address string, request *o
 		defer timer.Stop()
 		stream, err := onelogv1.NewFeedClient(connection).ReadChanges(ctx, request)
 		for err == nil {
-			var batch *onelogv1.ChangeBatch
-			if batch, err = stream.Recv(); err == nil {
+			batch := onelogv1.ChangeBatchFromVTPool()
+			if err = stream.RecvMsg(batch); err == nil {
 				timer.Stop()
 				batches <- batch
 				timer.Reset(feedSilenceTimeout)

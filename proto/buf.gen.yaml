@@ -8,4 +8,8 @@ plugins:
     opt: paths=source_relative
   - local: protoc-gen-go-vtproto
     out: .
-    opt: paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal
+    opt:
+      - paths=source_relative
+      - features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal+pool
+      - pool=github.com/dorellpay/onelog/proto/onelog/v1.ChangeBatch
+      - pool=github.com/dorellpay/onelog/proto/onelog/v1.ChangeSet

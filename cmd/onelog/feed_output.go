@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/dorellpay/onelog/internal/feed"
 	"github.com/dorellpay/onelog/internal/jsonapi"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -58,14 +59,16 @@ func (o *feedOutput) openCursorFile(path string) (err error) {
 
 func (o *feedOutput) closeCursorFile() error { return errors.Join(o.saveCursor(), o.lock.Close()) }
 
-// printBatch returns the error of the previous batch. The caller must call finishWrite after the last one.
+// printBatch releases batch, and returns the error of the previous batch. The caller must call finishWrite after the last one.
 func (o *feedOutput) printBatch(batch *onelogv1.ChangeBatch) error {
+	defer feed.ReleaseBatch(batch)
 	o.lines = jsonapi.AppendChangeLines(o.lines[:0], batch, o.printsCursors)
 	if err := o.finishWrite(); err != nil {
 		return err
 	}
 	o.lines, o.writtenLines = o.writtenLines, o.lines
-	o.write.Go(func() error { return o.writeLines(batch) })
+	cursor, hasChanges := batch.Cursor, len(batch.ChangeSets) > 0
+	o.write.Go(func() error { return o.writeLines(cursor, hasChanges) })
 	if batch.Cut != nil && o.endsAtCut {
 		return errCutReached
 	}
@@ -75,15 +78,15 @@ func (o *feedOutput) printBatch(batch *onelogv1.ChangeBatch) error {
 // finishWrite returns the first error of any write.
 func (o *feedOutput) finishWrite() error { return o.write.Wait() }
 
-func (o *feedOutput) writeLines(batch *onelogv1.ChangeBatch) error {
+func (o *feedOutput) writeLines(cursor string, hasChanges bool) error {
 	if len(o.writtenLines) > 0 {
 		if _, err := o.writer.Write(o.writtenLines); err != nil {
 			return err
 		}
 	}
-	o.cursor = batch.Cursor
+	o.cursor = cursor
 	// A batch without changes may begin a shard's snapshot, whose records must not precede that cursor.
-	if len(batch.ChangeSets) == 0 || time.Since(o.saveTime) >= cursorSaveInterval {
+	if !hasChanges || time.Since(o.saveTime) >= cursorSaveInterval {
 		return o.saveCursor()
 	}
 	return nil

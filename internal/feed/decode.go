@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// slabSize messages share one allocation.
-	slabSize = 256
+	// maxPooledChangeCount bounds the changes that a pooled change set keeps.
+	maxPooledChangeCount = 4
 	// changeOverhead is about the encoded size of a change and its set, without key and value.
 	changeOverhead = 64
 )
@@ -28,12 +28,9 @@ type batchBuilder struct {
 	// mayRead, unless nil, reports whether the consumer may read a key outside prefix.
 	mayRead func(key []byte) bool
 
-	changeSets []*onelogv1.ChangeSet
-	sizeBytes  int
-
-	setSlab     []onelogv1.ChangeSet
-	changeSlab  []onelogv1.Change
-	pointerSlab []*onelogv1.Change
+	// batch is nil without a change set.
+	batch     *onelogv1.ChangeBatch
+	sizeBytes int
 }
 
 // requestState describes the request whose records addEntry is visiting.
@@ -45,37 +42,45 @@ type requestState struct {
 	hasDataRecord, hasHiddenKeys bool
 }
 
-func takeFromSlab[T any](slab *[]T) *T {
-	if len(*slab) == 0 {
-		*slab = make([]T, slabSize)
+// appendMessage appends an empty message, which is that of an earlier use of the list if there is one.
+func appendMessage[T any](list *[]*T) *T {
+	count := len(*list)
+	if *list = slices.Grow(*list, 1)[:count+1]; (*list)[count] == nil {
+		(*list)[count] = new(T)
 	}
-	element := &(*slab)[0]
-	*slab = (*slab)[1:]
-	return element
+	return (*list)[count]
+}
+
+// ReleaseBatch lets a later batch of this process reuse the messages of one that nothing refers to any more.
+func ReleaseBatch(batch *onelogv1.ChangeBatch) {
+	for _, set := range batch.ChangeSets {
+		// The pool would keep the key's array, which is a whole response.
+		if set.IdempotencyKey = nil; len(set.Changes) > maxPooledChangeCount {
+			set.Changes = nil
+		}
+	}
+	batch.ReturnToVTPool()
 }
 
 func (b *batchBuilder) addChangeSet(shardID uint32, index, timeMs uint64) *onelogv1.ChangeSet {
-	set := takeFromSlab(&b.setSlab)
-	set.Shard, set.Index, set.TimeMs = shardID, index, timeMs
-	if len(b.pointerSlab) == 0 {
-		b.pointerSlab = make([]*onelogv1.Change, slabSize)
+	if b.batch == nil {
+		b.batch = onelogv1.ChangeBatchFromVTPool()
 	}
-	// Most requests have one change.
-	set.Changes, b.pointerSlab = b.pointerSlab[:0:1], b.pointerSlab[1:]
-	b.changeSets = append(b.changeSets, set)
+	set := appendMessage(&b.batch.ChangeSets)
+	set.Shard, set.Index, set.TimeMs = shardID, index, timeMs
 	return set
 }
 
 // addChange adds a put, or the deletion of key.
 func (b *batchBuilder) addChange(set *onelogv1.ChangeSet, key, encodedRecord []byte) (*onelogv1.Change, error) {
 	record, err := keyspace.DecodeRecord(encodedRecord)
-	change := takeFromSlab(&b.changeSlab)
+	change := appendMessage(&set.Changes)
 	change.Type, change.Key, change.Value = onelogv1.Change_TYPE_PUT, key, record.Value
 	change.Version, change.ExpiresAtMs = record.Version, kv.GetVisibleExpiry(record)
 	if record.Version == 0 {
 		change.Type = onelogv1.Change_TYPE_DELETE
 	}
-	set.Changes, b.sizeBytes = append(set.Changes, change), b.sizeBytes+len(key)+len(record.Value)+changeOverhead
+	b.sizeBytes += len(key) + len(record.Value) + changeOverhead
 	return change, err
 }
 
@@ -140,9 +145,9 @@ func (b *batchBuilder) addRequestChange(current *requestState, key []byte, logge
 	return err
 }
 
-// takeChangeSets empties the builder.
-func (b *batchBuilder) takeChangeSets() []*onelogv1.ChangeSet {
-	sets := b.changeSets
-	b.changeSets, b.sizeBytes = nil, 0
-	return sets
+// takeBatch empties the builder. The result is nil without a change set.
+func (b *batchBuilder) takeBatch() *onelogv1.ChangeBatch {
+	batch := b.batch
+	b.batch, b.sizeBytes = nil, 0
+	return batch
 }

@@ -42,7 +42,7 @@ type Consumer struct {
 	Request *onelogv1.ChangesRequest
 	// MayRead is nil if the caller may read every key. Serve expects that it may read the prefix.
 	MayRead func(key []byte) bool
-	// Send may keep the batch. It is not called concurrently, and its error ends the feed.
+	// Send is not called concurrently, and its error ends the feed. Serve reuses the batch afterwards, and Replay does not.
 	Send func(*onelogv1.ChangeBatch) error
 }
 
@@ -112,7 +112,10 @@ func Serve(ctx context.Context, client *cluster.Client, consumer Consumer) error
 	consumer.Send = func(batch *onelogv1.ChangeBatch) error {
 		err := sending.Wait()
 		if err == nil {
-			sending.Go(func() error { return send(batch) })
+			sending.Go(func() error {
+				defer ReleaseBatch(batch)
+				return send(batch)
+			})
 		}
 		return err
 	}
@@ -201,7 +204,7 @@ func (s *stream) sendEntries(batch *logreader.Batch) (err error) {
 			if s.builder.sizeBytes < maxBatchBytes {
 				continue
 			}
-			if err := s.sendBatch(s.builder.takeChangeSets(), nil); err != nil {
+			if err := s.sendBatch(s.builder.takeBatch(), nil); err != nil {
 				return err
 			}
 		}
@@ -209,18 +212,21 @@ func (s *stream) sendEntries(batch *logreader.Batch) (err error) {
 	switch {
 	case batch.Cut != nil && !batch.Cut.HasPartialTransactions && s.cursor.isAtCut(batch.Cut.Positions):
 		return s.sendBatch(nil, batch.Cut)
-	case len(s.builder.changeSets) > 0:
-		return s.sendBatch(s.builder.takeChangeSets(), nil)
+	case s.builder.batch != nil:
+		return s.sendBatch(s.builder.takeBatch(), nil)
 	}
 	return nil
 }
 
-// sendBatch takes change sets, a cut or neither. The caller holds the mutex.
-func (s *stream) sendBatch(changeSets []*onelogv1.ChangeSet, cut *cluster.Cut) error {
+// sendBatch takes a batch with change sets, a cut or neither. The caller holds the mutex.
+func (s *stream) sendBatch(batch *onelogv1.ChangeBatch, cut *cluster.Cut) error {
 	if s.failure != nil {
 		return s.failure
 	}
-	batch := &onelogv1.ChangeBatch{ChangeSets: changeSets, Cursor: s.cursor.encode()}
+	if batch == nil {
+		batch = &onelogv1.ChangeBatch{}
+	}
+	batch.Cursor = s.cursor.encode()
 	if cut != nil {
 		batch.Cut = &onelogv1.Cut{TimeMs: cut.ClusterTimeMs}
 	}

@@ -141,5 +141,5 @@ func (c *snapshotCopier) sendRecords(isComplete bool) error {
 	if shard.isInSnapshot, shard.lastKey = true, c.lastKey; isComplete {
 		shard.isInSnapshot, shard.lastKey = false, nil
 	}
-	return c.sendBatch(c.pending.takeChangeSets(), nil)
+	return c.sendBatch(c.pending.takeBatch(), nil)
 }

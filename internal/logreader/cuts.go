@@ -90,6 +90,10 @@ func (r *Reader) handleCutEvent(event *nodev1.CutEvent) {
 		r.pauseEndTime = time.Now().Add(maxPause)
 	} else if cut := decodeCut(event, r.client.GetTopology(), r.options.NeedsWholeTransactions); cut != nil {
 		r.cuts = append(r.cuts[:min(len(r.cuts), maxCutCount-1)], pendingCut{cut, time.Now()})
+		for _, from := range r.sources {
+			// All shards wait at the cut for the last one.
+			from.nextCallTime = time.Time{}
+		}
 		for _, shard := range r.shards {
 			// The terms of one log never fall. Without this check, a shard that has lost entries would only seem idle.
 			if target := cut.Positions[shard.id]; shard.term != 0 && target.Term > shard.term && target.Index <= shard.index {

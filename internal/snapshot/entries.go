@@ -18,7 +18,11 @@ func computeBatchChecksum(batch *nodev1.EntryBatch) uint64 {
 
 // EncodeEntries encodes one or more consecutive entries of the log that follows a snapshot.
 func EncodeEntries(entries []*raftpb.Entry) *nodev1.EntryBatch {
-	var encoded []byte
+	size := 0
+	for _, entry := range entries {
+		size += wire.GetEntrySize(entry)
+	}
+	encoded := make([]byte, 0, size)
 	for _, entry := range entries {
 		encoded = wire.AppendEntry(encoded, entry)
 	}
@@ -38,10 +42,8 @@ func DecodeEntries(batch *nodev1.EntryBatch, firstIndex uint64) (entries []*raft
 		return nil, fmt.Errorf("%w: a batch of entries has first index %d and checksum %016x, expected %d and %016x",
 			ErrDamaged, batch.FirstIndex, checksum, firstIndex, batch.Checksum)
 	}
-	for decoder := wire.NewDecoder(batch.Entries); decoder.Len() > 0; {
-		if entries = append(entries, decoder.ReadEntry(firstIndex+uint64(len(entries)))); decoder.Err() != nil {
-			return nil, fmt.Errorf("%w: %w", ErrDamaged, decoder.Err())
-		}
+	if entries, err = wire.DecodeEntries(batch.Entries, firstIndex); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
 	}
 	return entries, nil
 }

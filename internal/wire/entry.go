@@ -17,7 +17,11 @@ type entryStorage struct {
 
 // NewEntry returns an entry that aliases data.
 func NewEntry(index, term uint64, entryType raftpb.EntryType, data []byte) *raftpb.Entry {
-	s := &entryStorage{index: index, term: term, entryType: entryType}
+	return new(entryStorage).setEntry(index, term, entryType, data)
+}
+
+func (s *entryStorage) setEntry(index, term uint64, entryType raftpb.EntryType, data []byte) *raftpb.Entry {
+	s.index, s.term, s.entryType = index, term, entryType
 	s.entry.Index, s.entry.Term, s.entry.Type, s.entry.Data = &s.index, &s.term, &s.entryType, data
 	return &s.entry
 }
@@ -44,4 +48,22 @@ func (d *Decoder) ReadEntryFields() (term uint64, entryType raftpb.EntryType, da
 func (d *Decoder) ReadEntry(index uint64) *raftpb.Entry {
 	term, entryType, data := d.ReadEntryFields()
 	return NewEntry(index, term, entryType, data)
+}
+
+// DecodeEntries returns the entries that fill data. They alias it, and share one allocation.
+func DecodeEntries(data []byte, firstIndex uint64) ([]*raftpb.Entry, error) {
+	count, decoder := 0, NewDecoder(data)
+	for ; decoder.Len() > 0; count++ {
+		decoder.ReadEntryFields()
+	}
+	if err := decoder.Err(); err != nil {
+		return nil, err
+	}
+	entries, storage := make([]*raftpb.Entry, count), make([]entryStorage, count)
+	decoder = NewDecoder(data)
+	for offset := range entries {
+		term, entryType, entryData := decoder.ReadEntryFields()
+		entries[offset] = storage[offset].setEntry(firstIndex+uint64(offset), term, entryType, entryData)
+	}
+	return entries, nil
 }

@@ -204,30 +204,55 @@ func appendLocations(buffer []byte, locations []location) []byte {
 }
 
 func readLocations(file io.ReaderAt, table span, firstIndex uint64) ([]location, error) {
-	data, err := readRange(file, int64(table.offset), int64(table.size), nil)
-	if err == nil {
-		data, err = table.slice(data, int64(table.offset))
-	}
+	data, err := readTable(file, table)
 	if err != nil {
 		return nil, err
 	}
 	return decodeLocations(data, firstIndex, table.offset)
 }
 
-// decodeLocations decodes a table whose records all end at or before dataSize.
-// The result is not empty, and ascends in both index and offset.
+// readTable returns the verified bytes of a location table.
+func readTable(file io.ReaderAt, table span) ([]byte, error) {
+	data, err := readRange(file, int64(table.offset), int64(table.size), nil)
+	if err != nil {
+		return nil, err
+	}
+	return table.slice(data, int64(table.offset))
+}
+
+// decodeLocations returns at least one location.
 func decodeLocations(table []byte, firstIndex uint64, dataSize uint32) ([]location, error) {
 	const minEncodedSize = 7
 	locations := make([]location, 0, len(table)/minEncodedSize)
-	previous := location{firstIndex: firstIndex}
-	for decoder := wire.NewDecoder(table); decoder.Len() > 0 || len(locations) == 0; {
-		entryCount := readUint32(&decoder)
-		offset := previous.getEnd() + int64(readUint32(&decoder))
-		l := location{span{uint32(offset), readUint32(&decoder), readChecksum(&decoder)}, previous.firstIndex + uint64(entryCount)}
-		if decoder.Err() != nil || offset+int64(l.size) > int64(dataSize) || (entryCount == 0) != (len(locations) == 0) {
-			return nil, fmt.Errorf("invalid location %d: %w", len(locations), disk.ErrCorrupt)
+	for decoder := newLocationDecoder(table, firstIndex, dataSize); decoder.Len() > 0 || len(locations) == 0; {
+		if err := decoder.readLocation(); err != nil {
+			return nil, err
 		}
-		locations, previous = append(locations, l), l
+		locations = append(locations, decoder.last)
 	}
 	return locations, nil
+}
+
+// locationDecoder decodes a table whose records all end at or before dataSize. Its locations ascend in both index and offset.
+type locationDecoder struct {
+	wire.Decoder
+	dataSize uint32
+	// last is the result of readLocation, which has succeeded count times.
+	last  location
+	count int
+}
+
+func newLocationDecoder(table []byte, firstIndex uint64, dataSize uint32) locationDecoder {
+	return locationDecoder{Decoder: wire.NewDecoder(table), dataSize: dataSize, last: location{firstIndex: firstIndex}}
+}
+
+func (d *locationDecoder) readLocation() error {
+	entryCount := readUint32(&d.Decoder)
+	offset := d.last.getEnd() + int64(readUint32(&d.Decoder))
+	d.last = location{span{uint32(offset), readUint32(&d.Decoder), readChecksum(&d.Decoder)}, d.last.firstIndex + uint64(entryCount)}
+	if d.Err() != nil || offset+int64(d.last.size) > int64(d.dataSize) || (entryCount == 0) != (d.count == 0) {
+		return fmt.Errorf("invalid location %d: %w", d.count, disk.ErrCorrupt)
+	}
+	d.count++
+	return nil
 }

@@ -30,16 +30,66 @@ type Range struct {
 	Err error
 }
 
-// rangeSource is the first extent of a range.
+// rangeSource is the first extent of a range, and iterates over its records. It decodes no more of a table than it returns.
 type rangeSource struct {
 	extentSource
 	target *Range
+	// decoder has the remainder of the table, if the locations are not in memory.
+	decoder locationDecoder
+	// record is the current one. If hasNext is set, next follows it.
+	record struct {
+		location
+		rangeRecord
+	}
+	next    location
+	hasNext bool
+	// sizeBytes is that of the records that mergeLocations has taken.
+	sizeBytes int
 }
 
-// rangeRecord is a record whose entries up to lastIndex belong to a range.
+// rangeRecord is a record whose entries up to lastIndex belong to target.
 type rangeRecord struct {
-	source    *rangeSource
+	target    *Range
 	lastIndex uint64
+}
+
+// seekFirstRecord moves to the record with the target's first entry.
+func (s *rangeSource) seekFirstRecord(file vfs.File) (err error) {
+	if s.locations != nil {
+		s.locations = s.locations[countLocationsBefore(s.locations, s.target.FirstIndex+1)-1:]
+	} else {
+		table, err := readTable(file, s.table)
+		if err != nil {
+			return err
+		}
+		s.decoder = newLocationDecoder(table, s.firstIndex, s.table.offset)
+	}
+	if err = s.advanceRecord(); err == nil && !s.hasNext {
+		return fmt.Errorf("the table at offset %d has no location: %w", s.table.offset, disk.ErrCorrupt)
+	}
+	for err == nil && s.hasNext && s.next.firstIndex <= s.target.FirstIndex {
+		err = s.advanceRecord()
+	}
+	return err
+}
+
+// advanceRecord makes next the current record.
+func (s *rangeSource) advanceRecord() (err error) {
+	s.record.location, s.record.target, s.record.lastIndex = s.next, s.target, min(s.lastIndex, s.target.LastIndex)
+	switch {
+	case len(s.locations) > 0:
+		s.next, s.locations = s.locations[0], s.locations[1:]
+	case s.decoder.Len() > 0:
+		err = s.decoder.readLocation()
+		s.next = s.decoder.last
+	default:
+		s.hasNext = false
+		return nil
+	}
+	if s.hasNext = s.next.firstIndex <= s.record.lastIndex; s.hasNext {
+		s.record.lastIndex = s.next.firstIndex - 1
+	}
+	return err
 }
 
 // ReadRanges reads about maxBytes from the oldest file that has the start of a range, in the order of that file, so
@@ -53,11 +103,17 @@ func (s *Store) ReadRanges(ranges []Range, maxBytes int) {
 	if sources[0].locations != nil {
 		// Each direct write to the active segment would have to invalidate the cached pages.
 		d.fs = disk.BypassPageCache(d.fs, 0)
+		s.recentFrames.noteReader(min(maxRecentSize, s.options.SegmentSize/2))
 	}
 	path := d.getPath(file.sequence, file.suffix)
-	fileErr := d.useFile(path, func(file vfs.File) error { return readRangeSources(file, sources, int64(maxBytes)) })
-	for _, source := range sources {
-		target := source.target
+	fileErr := d.useFile(path, func(opened vfs.File) error {
+		if file.suffix == segmentSuffix {
+			opened = recentFile{opened, file.sequence, &s.recentFrames}
+		}
+		return readRangeSources(opened, sources, int64(maxBytes))
+	})
+	for index := range sources {
+		source, target := &sources[index], sources[index].target
 		if target.Err != nil {
 			target.Err = classifyReadError(path, target.Err)
 		}
@@ -69,7 +125,8 @@ func (s *Store) ReadRanges(ranges []Range, maxBytes int) {
 }
 
 // planRanges returns the extents of one file.
-func (s *Store) planRanges(ranges []Range) (sources []rangeSource) {
+func (s *Store) planRanges(ranges []Range) []rangeSource {
+	sources := make([]rangeSource, 0, len(ranges))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for index := range ranges {
@@ -83,7 +140,7 @@ func (s *Store) planRanges(ranges []Range) (sources []rangeSource) {
 		case target.PreviousTerm != 0 && target.PreviousTerm != shard.FindTerm(target.FirstIndex-1):
 			target.Err = ErrOtherTerm
 		default:
-			source := rangeSource{shard.getSource(shard.findExtentAfter(target.FirstIndex - 1)), target}
+			source := rangeSource{extentSource: shard.getSource(shard.findExtentAfter(target.FirstIndex - 1)), target: target}
 			if len(sources) > 0 && source.file.sequence < sources[0].file.sequence {
 				sources = sources[:0]
 			}
@@ -99,6 +156,7 @@ func (s *Store) planRanges(ranges []Range) (sources []rangeSource) {
 func readRangeSources(file vfs.File, sources []rangeSource, maxBytes int64) error {
 	locations, records := mergeLocations(file, sources, maxBytes)
 	prefetchBodies(file, locations)
+	allocateEntries(sources)
 	var data []byte
 	for start, end := range groupReads(locations) {
 		offset := int64(locations[start].offset)
@@ -107,7 +165,7 @@ func readRangeSources(file vfs.File, sources []rangeSource, maxBytes int64) erro
 			return err
 		}
 		for index := start; index < end; index++ {
-			if target := records[index].source.target; target.Err == nil {
+			if target := records[index].target; target.Err == nil {
 				target.Err = target.appendRecord(locations[index], records[index].lastIndex, data, offset)
 			}
 		}
@@ -117,35 +175,45 @@ func readRangeSources(file vfs.File, sources []rangeSource, maxBytes int64) erro
 
 // mergeLocations returns the first records of the file that belong to sources, up to the one that reaches maxBytes.
 func mergeLocations(file vfs.File, sources []rangeSource, maxBytes int64) (locations []location, records []rangeRecord) {
-	type pendingList struct {
-		source    *rangeSource
-		locations []location
-		lastIndex uint64
+	// keys ascend, and the last one is that of the source with the lowest offset. The low half of a key is the index of its source.
+	keys := make([]uint64, 0, len(sources))
+	insertKey := func(index int) {
+		key := uint64(^sources[index].record.offset)<<32 | uint64(index)
+		keyIndex, _ := slices.BinarySearch(keys, key)
+		keys = slices.Insert(keys, keyIndex, key)
 	}
-	getOffset := func(list pendingList) uint32 { return list.locations[0].offset }
-	var lists []pendingList
 	for index := range sources {
-		list := pendingList{source: &sources[index], lastIndex: min(sources[index].lastIndex, sources[index].target.LastIndex)}
-		target := list.source.target
-		if list.locations, target.Err = list.source.loadLocations(file, target.FirstIndex, list.lastIndex); target.Err == nil {
-			lists = append(lists, list)
+		source := &sources[index]
+		if source.target.Err = source.seekFirstRecord(file); source.target.Err == nil {
+			insertKey(index)
 		}
 	}
-	// The list with the lowest offset is last.
-	slices.SortFunc(lists, func(a, b pendingList) int { return cmp.Compare(getOffset(b), getOffset(a)) })
-	for len(lists) > 0 && (len(locations) == 0 || maxBytes > 0) {
-		list := lists[len(lists)-1]
-		next, record := list.locations[0], rangeRecord{list.source, list.lastIndex}
-		if lists, list.locations = lists[:len(lists)-1], list.locations[1:]; len(list.locations) > 0 {
-			record.lastIndex = list.locations[0].firstIndex - 1
-			index, _ := slices.BinarySearchFunc(lists, getOffset(list), func(other pendingList, offset uint32) int {
-				return cmp.Compare(offset, getOffset(other))
-			})
-			lists = slices.Insert(lists, index, list)
+	for len(keys) > 0 && (len(locations) == 0 || maxBytes > 0) {
+		index := int(uint32(keys[len(keys)-1]))
+		source := &sources[index]
+		keys, locations, records = keys[:len(keys)-1], append(locations, source.record.location), append(records, source.record.rangeRecord)
+		maxBytes, source.sizeBytes = maxBytes-int64(source.record.size), source.sizeBytes+int(source.record.size)
+		if !source.hasNext {
+			continue
 		}
-		locations, records, maxBytes = append(locations, next), append(records, record), maxBytes-int64(next.size)
+		if source.target.Err = source.advanceRecord(); source.target.Err == nil {
+			insertKey(index)
+		}
 	}
 	return locations, records
+}
+
+// allocateEntries divides one buffer among the targets.
+func allocateEntries(sources []rangeSource) {
+	totalSize := 0
+	for index := range sources {
+		totalSize += sources[index].sizeBytes
+	}
+	buffer := make([]byte, totalSize)
+	for index := range sources {
+		source := &sources[index]
+		source.target.Entries, buffer = buffer[:0:source.sizeBytes], buffer[source.sizeBytes:]
+	}
 }
 
 // appendRecord adds the entries up to lastIndex of the record at l in data, which starts at dataOffset.

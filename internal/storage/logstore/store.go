@@ -47,6 +47,8 @@ type Store struct {
 	// offset is the Offset of the current Position.
 	offset atomic.Uint64
 
+	recentFrames recentFrames
+
 	// endedSequence is a segment that takes no further frame: see leaveSegment.
 	endedSequence atomic.Uint64
 

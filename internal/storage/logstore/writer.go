@@ -236,6 +236,7 @@ func (w *writer) sealFrame(frame []byte) (padded []byte) {
 // publishFrame indexes a durable frame, and completes its tickets.
 func (w *writer) publishFrame(frame []byte, records []record, duration time.Duration, isLastFrame bool) error {
 	s, payloadSize, frameOffset := w.store, len(frame)-frameHeaderSize, w.active.dataSize
+	s.recentFrames.addFrame(w.active.sequence, frameOffset, frame)
 	s.mutex.Lock()
 	err := s.index.applyFrame(frame, records)
 	usesReserve := s.takeHeadroom(w.active.dataSize - frameOffset)

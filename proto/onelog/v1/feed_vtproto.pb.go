@@ -11,6 +11,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	sync "sync"
 	unsafe "unsafe"
 )
 
@@ -50,7 +51,7 @@ func (m *ChangeBatch) CloneVT() *ChangeBatch {
 	if m == nil {
 		return (*ChangeBatch)(nil)
 	}
-	r := new(ChangeBatch)
+	r := ChangeBatchFromVTPool()
 	r.Cursor = m.Cursor
 	r.Cut = m.Cut.CloneVT()
 	r.Failure = m.Failure.CloneVT()
@@ -111,7 +112,7 @@ func (m *ChangeSet) CloneVT() *ChangeSet {
 	if m == nil {
 		return (*ChangeSet)(nil)
 	}
-	r := new(ChangeSet)
+	r := ChangeSetFromVTPool()
 	r.Shard = m.Shard
 	r.Index = m.Index
 	r.TimeMs = m.TimeMs
@@ -743,6 +744,59 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+var vtprotoPool_ChangeBatch = sync.Pool{
+	New: func() interface{} {
+		return &ChangeBatch{}
+	},
+}
+
+func (m *ChangeBatch) ResetVT() {
+	if m != nil {
+		for _, mm := range m.ChangeSets {
+			mm.ResetVT()
+		}
+		f0 := m.ChangeSets[:0]
+		m.Reset()
+		m.ChangeSets = f0
+	}
+}
+func (m *ChangeBatch) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_ChangeBatch.Put(m)
+	}
+}
+func ChangeBatchFromVTPool() *ChangeBatch {
+	return vtprotoPool_ChangeBatch.Get().(*ChangeBatch)
+}
+
+var vtprotoPool_ChangeSet = sync.Pool{
+	New: func() interface{} {
+		return &ChangeSet{}
+	},
+}
+
+func (m *ChangeSet) ResetVT() {
+	if m != nil {
+		f0 := m.IdempotencyKey[:0]
+		for _, mm := range m.Changes {
+			mm.Reset()
+		}
+		f1 := m.Changes[:0]
+		m.Reset()
+		m.IdempotencyKey = f0
+		m.Changes = f1
+	}
+}
+func (m *ChangeSet) ReturnToVTPool() {
+	if m != nil {
+		m.ResetVT()
+		vtprotoPool_ChangeSet.Put(m)
+	}
+}
+func ChangeSetFromVTPool() *ChangeSet {
+	return vtprotoPool_ChangeSet.Get().(*ChangeSet)
+}
 func (m *ChangesRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1127,7 +1181,14 @@ func (m *ChangeBatch) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ChangeSets = append(m.ChangeSets, &ChangeSet{})
+			if len(m.ChangeSets) == cap(m.ChangeSets) {
+				m.ChangeSets = append(m.ChangeSets, &ChangeSet{})
+			} else {
+				m.ChangeSets = m.ChangeSets[:len(m.ChangeSets)+1]
+				if m.ChangeSets[len(m.ChangeSets)-1] == nil {
+					m.ChangeSets[len(m.ChangeSets)-1] = &ChangeSet{}
+				}
+			}
 			if err := m.ChangeSets[len(m.ChangeSets)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -1622,7 +1683,14 @@ func (m *ChangeSet) UnmarshalVT(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Changes = append(m.Changes, &Change{})
+			if len(m.Changes) == cap(m.Changes) {
+				m.Changes = append(m.Changes, &Change{})
+			} else {
+				m.Changes = m.Changes[:len(m.Changes)+1]
+				if m.Changes[len(m.Changes)-1] == nil {
+					m.Changes[len(m.Changes)-1] = &Change{}
+				}
+			}
 			if err := m.Changes[len(m.Changes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2080,7 +2148,14 @@ func (m *ChangeBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.ChangeSets = append(m.ChangeSets, &ChangeSet{})
+			if len(m.ChangeSets) == cap(m.ChangeSets) {
+				m.ChangeSets = append(m.ChangeSets, &ChangeSet{})
+			} else {
+				m.ChangeSets = m.ChangeSets[:len(m.ChangeSets)+1]
+				if m.ChangeSets[len(m.ChangeSets)-1] == nil {
+					m.ChangeSets[len(m.ChangeSets)-1] = &ChangeSet{}
+				}
+			}
 			if err := m.ChangeSets[len(m.ChangeSets)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
@@ -2584,7 +2659,14 @@ func (m *ChangeSet) UnmarshalVTUnsafe(dAtA []byte) error {
 			if postIndex > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.Changes = append(m.Changes, &Change{})
+			if len(m.Changes) == cap(m.Changes) {
+				m.Changes = append(m.Changes, &Change{})
+			} else {
+				m.Changes = m.Changes[:len(m.Changes)+1]
+				if m.Changes[len(m.Changes)-1] == nil {
+					m.Changes[len(m.Changes)-1] = &Change{}
+				}
+			}
 			if err := m.Changes[len(m.Changes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
