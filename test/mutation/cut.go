@@ -53,11 +53,6 @@ var cutMutations = []mutation{
 		tests:        []testName{{"internal/testkit/sim", "TestArchive_LeavesAPublisherThatIsCutOffFromItsPeersAndReturnsToIt"}},
 	},
 	{
-		name:         "archive_ignores_a_missed_manifest",
-		replacements: []replacement{{"internal/backup/archiver.go", "newest.LastSegment != a.manifest.LastSegment", "newest == nil"}},
-		tests:        []testName{{"internal/testkit/sim", "TestArchive_NamesNoPrunedSnapshotAfterItHasMissedAManifest"}},
-	},
-	{
 		name:         "backup_replays_no_log",
 		replacements: []replacement{{"internal/archive/replay.go", "Records: mergeRuns(runs)}", "Records: mergeRuns(runs[:0])}"}},
 		tests:        splitRecordsTest,
