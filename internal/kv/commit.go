@@ -107,7 +107,7 @@ func (e *Evaluator) evaluateOutcome(task *Task, now uint64, scratch *Scratch) *o
 		e.OpenEntry(now)
 		e.beginPart(tagResolution, step.AttemptId)
 	default:
-		stored := e.state.transactions.intents.getValue(step.AttemptId)
+		stored := e.state.transactions.intents.GetValue(step.AttemptId)
 		if stored.id != step.IntentId {
 			return request.NewRefusal(0, request.NewInvalidError("intent %d of attempt %016x has not voted", step.IntentId, step.AttemptId))
 		}

@@ -47,8 +47,19 @@ func (t *Task) newAppliedResponse(resultCount int) *onelogv1.Response {
 }
 
 func newResponse(outcome onelogv1.Outcome, resultCount int) *onelogv1.Response {
-	if resultCount == 1 {
+	switch resultCount {
+	case 1:
 		return new(ResponseMemory).buildResponse(outcome, resultCount)
+	case 2:
+		// A transfer needs one allocation.
+		memory := &struct {
+			response onelogv1.Response
+			results  [2]onelogv1.Result
+			pointers [2]*onelogv1.Result
+		}{}
+		memory.pointers = [...]*onelogv1.Result{&memory.results[0], &memory.results[1]}
+		memory.response.Outcome, memory.response.Results = outcome, memory.pointers[:]
+		return &memory.response
 	}
 	response := &onelogv1.Response{Outcome: outcome, Results: make([]*onelogv1.Result, resultCount)}
 	results := make([]onelogv1.Result, resultCount)

@@ -16,7 +16,7 @@ import (
 
 // inheritIntents locks the keys of the intents that earlier terms have logged. They have the lowest priority.
 func (e *Evaluator) inheritIntents() {
-	for attemptID, stored := range e.state.transactions.intents.listValues() {
+	for attemptID, stored := range e.state.transactions.intents.ListEntries() {
 		intent := stored.decodeIntent(attemptID)
 		var claims []lock.Claim
 		for _, write := range intent.Writes {

@@ -66,7 +66,7 @@ func (s *State) MayHaveLostDecision(preparedAtMs uint64) bool {
 
 // GetPrepareTime returns 0 unless the attempt has an intent.
 func (s *State) GetPrepareTime(attemptID uint64) uint64 {
-	return s.transactions.intents.getValue(attemptID).preparedAtMs
+	return s.transactions.intents.GetValue(attemptID).preparedAtMs
 }
 
 // suspendImport accompanies the put of a record with on_expiry. importID may be 0.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dorellpay/onelog/internal/txn/attempts"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -26,9 +27,9 @@ type storedIntent struct {
 // Invariants: its content depends only on the applied entries, so it is flushed, copied and checksummed with the
 // applied state. Its encodings are immutable. An ID is added once, and removed only while it is present.
 type transactionTable struct {
-	intents attemptTable[storedIntent]
+	intents attempts.Table[storedIntent]
 	// decisions are encoded without their attempt IDs.
-	decisions    attemptTable[[]byte]
+	decisions    attempts.Table[[]byte]
 	decisionSize int
 	// decoded is nil, or has those of intents that a read has examined. Its messages are immutable.
 	decoded map[uint64]*nodev1.Intent
@@ -49,11 +50,11 @@ func (t *transactionTable) copyEncoding(encoded []byte) (copied []byte) {
 func newTransactionTable(applied *nodev1.AppliedState) transactionTable {
 	var table transactionTable
 	for _, intent := range applied.Intents {
-		table.intents.addValue(intent.AttemptId, storedIntent{intent.Id, intent.PreparedAtMs, encodeIntent(intent)})
+		table.intents.AddValue(intent.AttemptId, storedIntent{intent.Id, intent.PreparedAtMs, encodeIntent(intent)})
 	}
 	for _, decision := range applied.Decisions {
 		encoded := appendDecision(nil, decision)
-		table.decisions.addValue(decision.AttemptId, encoded)
+		table.decisions.AddValue(decision.AttemptId, encoded)
 		table.decisionSize += storedOverhead + len(encoded)
 	}
 	return table
@@ -63,9 +64,9 @@ func newTransactionTable(applied *nodev1.AppliedState) transactionTable {
 func (t *transactionTable) prefetchEffect(next *effect) {
 	switch next.tag {
 	case tagIntent, tagResolution:
-		t.intents.prefetchSlot(next.attemptID)
+		t.intents.PrefetchSlot(next.attemptID)
 	case tagDecision, tagNoDecision:
-		t.decisions.prefetchSlot(next.attemptID)
+		t.decisions.PrefetchSlot(next.attemptID)
 	}
 }
 
@@ -75,17 +76,17 @@ func (s *State) applyTransactionEffect(next *effect) error {
 	var isValid bool
 	switch next.tag {
 	case tagIntent:
-		isValid = t.intents.addValue(next.attemptID, storedIntent{next.lastVersion, s.time.Deadline, t.copyEncoding(next.message)})
+		isValid = t.intents.AddValue(next.attemptID, storedIntent{next.lastVersion, s.time.Deadline, t.copyEncoding(next.message)})
 		s.lastVersion = max(s.lastVersion, next.lastVersion)
 	case tagResolution:
-		if _, isValid = t.intents.removeValue(next.attemptID); t.decoded != nil {
+		if _, isValid = t.intents.RemoveValue(next.attemptID); t.decoded != nil {
 			delete(t.decoded, next.attemptID)
 		}
 	case tagDecision:
-		isValid, t.decisionSize = t.decisions.addValue(next.attemptID, t.copyEncoding(next.message)), t.decisionSize+storedOverhead+len(next.message)
+		isValid, t.decisionSize = t.decisions.AddValue(next.attemptID, t.copyEncoding(next.message)), t.decisionSize+storedOverhead+len(next.message)
 	default:
 		var encoded []byte
-		encoded, isValid = t.decisions.removeValue(next.attemptID)
+		encoded, isValid = t.decisions.RemoveValue(next.attemptID)
 		t.decisionSize -= storedOverhead + len(encoded)
 	}
 	if !isValid {
@@ -97,7 +98,7 @@ func (s *State) applyTransactionEffect(next *effect) error {
 
 // ListIntents returns the intents in the same order on every replica.
 func (s *State) ListIntents() (intents []*nodev1.Intent) {
-	for attemptID, stored := range s.transactions.intents.listValues() {
+	for attemptID, stored := range s.transactions.intents.ListEntries() {
 		intents = append(intents, stored.decodeIntent(attemptID))
 	}
 	slices.SortFunc(intents, func(a, b *nodev1.Intent) int { return cmp.Compare(a.AttemptId, b.AttemptId) })
@@ -106,7 +107,7 @@ func (s *State) ListIntents() (intents []*nodev1.Intent) {
 
 // ListDecisions returns the decisions in the same order on every replica.
 func (s *State) ListDecisions() (decisions []*nodev1.Decision) {
-	for attemptID, encoded := range s.transactions.decisions.listValues() {
+	for attemptID, encoded := range s.transactions.decisions.ListEntries() {
 		decisions = append(decisions, decodeDecision(attemptID, encoded))
 	}
 	slices.SortFunc(decisions, func(a, b *nodev1.Decision) int { return cmp.Compare(a.AttemptId, b.AttemptId) })
@@ -115,14 +116,14 @@ func (s *State) ListDecisions() (decisions []*nodev1.Decision) {
 
 // GetTransactionCounts returns the numbers of intents and decisions.
 func (s *State) GetTransactionCounts() (intentCount, decisionCount int) {
-	return s.transactions.intents.count, s.transactions.decisions.count
+	return s.transactions.intents.GetCount(), s.transactions.decisions.GetCount()
 }
 
 // GetOldestIntent returns nil if there is no intent.
 func (s *State) GetOldestIntent() *nodev1.Intent {
 	var oldest storedIntent
 	var oldestAttemptID uint64
-	for attemptID, stored := range s.transactions.intents.listValues() {
+	for attemptID, stored := range s.transactions.intents.ListEntries() {
 		if oldest.id == 0 || stored.id < oldest.id {
 			oldest, oldestAttemptID = stored, attemptID
 		}
@@ -136,10 +137,10 @@ func (s *State) GetOldestIntent() *nodev1.Intent {
 // HasIntentWith reports whether matches accepts a write of any intent.
 func (s *State) HasIntentWith(matches func(*nodev1.Intent_Write) bool) bool {
 	t := &s.transactions
-	if t.decoded == nil && t.intents.count > 0 {
+	if t.decoded == nil && t.intents.GetCount() > 0 {
 		t.decoded = map[uint64]*nodev1.Intent{}
 	}
-	for attemptID, stored := range t.intents.listValues() {
+	for attemptID, stored := range t.intents.ListEntries() {
 		intent := t.decoded[attemptID]
 		if intent == nil {
 			intent = stored.decodeIntent(attemptID)
@@ -154,7 +155,7 @@ func (s *State) HasIntentWith(matches func(*nodev1.Intent_Write) bool) bool {
 
 // MeetsIntent reports whether an intent may have changed a record that a read or scan would return.
 func (s *State) MeetsIntent(task *Task) bool {
-	if s.transactions.intents.count == 0 {
+	if s.transactions.intents.GetCount() == 0 {
 		return false
 	}
 	covers := task.getKeyFilter()

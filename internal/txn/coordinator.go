@@ -3,10 +3,11 @@ package txn
 import (
 	"fmt"
 	"iter"
-	"maps"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/txn/attempts"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -44,13 +45,13 @@ type Host interface {
 //   - A wounded attempt waits for no lock.
 type Coordinator struct {
 	host     Host
-	attempts map[uint64]*Transaction
+	attempts attempts.Table[*Transaction]
 	decisionTable
 }
 
 // NewCoordinator returns a coordinator without attempts. The caller must pass it each decision of the applied state.
 func NewCoordinator(host Host) *Coordinator {
-	return &Coordinator{host: host, attempts: map[uint64]*Transaction{}, decisionTable: decisionTable{decisions: map[uint64]*decision{}}}
+	return &Coordinator{host: host}
 }
 
 // BeginAttempt asks the other shards for their votes.
@@ -59,7 +60,7 @@ func (c *Coordinator) BeginAttempt(t *Transaction) {
 		panic(fmt.Sprintf("attempt %016x is in phase %d at the begin of another", t.attemptID, t.phase))
 	}
 	t.attemptID, t.phase, t.isWounded, t.decision = max(rand.Uint64(), 1), phaseVoting, false, nil
-	c.attempts[t.attemptID] = t
+	c.attempts.AddValue(t.attemptID, t)
 	for index := range t.parts {
 		t.parts[index].vote = vote{}
 	}
@@ -120,7 +121,7 @@ func (c *Coordinator) requestVote(t *Transaction, p *part) {
 }
 
 func (c *Coordinator) handleVote(t *Transaction, p *part, attemptID uint64, vote *onelogv1.Response) {
-	isCurrent, isValid := c.attempts[attemptID] == t, isValidVote(vote, len(p.operations))
+	isCurrent, isValid := t.hasAttempt(attemptID), isValidVote(vote, len(p.operations))
 	if vote.Outcome == request.Unknown || vote.IntentId != 0 && (!isCurrent || !isValid) {
 		c.abortPart(t, p, attemptID, vote.IntentId)
 	}
@@ -176,7 +177,7 @@ func (c *Coordinator) abortPart(t *Transaction, p *part, attemptID, intentID uin
 }
 
 func (c *Coordinator) removeAttempt(t *Transaction) {
-	delete(c.attempts, t.attemptID)
+	c.attempts.RemoveValue(t.attemptID)
 	t.phase = phaseIdle
 }
 
@@ -231,7 +232,7 @@ func (c *Coordinator) EndAttempt(t *Transaction, response *onelogv1.Response) (i
 	attemptID := t.attemptID
 	onResponse := func(unlocked *onelogv1.Response) {
 		switch {
-		case c.attempts[attemptID] != t:
+		case !t.hasAttempt(attemptID):
 		case unlocked.Outcome != request.Applied:
 			c.repeatAttempt(t)
 		case t.pendingCount == 1:
@@ -252,13 +253,13 @@ func (c *Coordinator) EndAttempt(t *Transaction, response *onelogv1.Response) (i
 // attempt is valid only once a majority has confirmed the term, which needsConfirmation then demands.
 func (c *Coordinator) AnswerQuery(query *onelogv1.Step) (response *onelogv1.Response, needsConfirmation bool) {
 	response = &onelogv1.Response{Outcome: request.ConditionFailed}
-	if t := c.attempts[query.AttemptId]; t != nil {
+	if t := c.attempts.GetValue(query.AttemptId); t != nil {
 		if query.Type == request.Wound {
 			c.woundAttempt(t)
 		}
 		return response, false
 	}
-	current := c.decisions[query.AttemptId]
+	current := c.decisions.GetValue(query.AttemptId)
 	if current != nil && !current.isApplied {
 		return response, false
 	}
@@ -278,12 +279,12 @@ func (c *Coordinator) woundAttempt(t *Transaction) {
 	}
 }
 
-// ListAttempts returns the transactions that have an attempt, in any order.
-func (c *Coordinator) ListAttempts() iter.Seq[*Transaction] { return maps.Values(c.attempts) }
+// ListAttempts returns the transactions that have an attempt, in any order. No attempt may begin or end meanwhile.
+func (c *Coordinator) ListAttempts() iter.Seq[*Transaction] { return c.attempts.ListValues() }
 
 // Close ends the term, and with it every attempt. It returns the transactions that belong to the Coordinator.
 func (c *Coordinator) Close() (owned []*Transaction) {
-	for _, t := range c.attempts {
+	for _, t := range slices.Collect(c.attempts.ListValues()) {
 		if !t.HasVotes() {
 			owned = append(owned, t)
 		}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/fifo"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/txn/attempts"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -39,7 +40,7 @@ type commit struct {
 
 // decisionTable is the part of a Coordinator that completes commits.
 type decisionTable struct {
-	decisions map[uint64]*decision
+	decisions attempts.Table[*decision]
 	// proposed is ordered by entry number.
 	proposed fifo.Queue[*decision]
 	// failed are sent again at the next tick.
@@ -50,7 +51,8 @@ type decisionTable struct {
 }
 
 func (t *decisionTable) addDecision(added *decision) *decision {
-	added.pendingCount, t.decisions[added.attemptID] = len(added.parts), added
+	added.pendingCount = len(added.parts)
+	t.decisions.AddValue(added.attemptID, added)
 	return added
 }
 
@@ -85,14 +87,14 @@ func (c *Coordinator) sendCommit(next commit) {
 		if response.Outcome != request.Applied {
 			c.failed = append(c.failed, next)
 		} else if d.pendingCount--; d.pendingCount == 0 {
-			delete(c.decisions, d.attemptID)
+			c.decisions.RemoveValue(d.attemptID)
 			c.finished = append(c.finished, d.attemptID)
 		}
 	})
 }
 
 // GetDecisionCount returns the number of decisions, proposed ones included, that some participant may not have logged.
-func (c *Coordinator) GetDecisionCount() int { return len(c.decisions) }
+func (c *Coordinator) GetDecisionCount() int { return c.decisions.GetCount() }
 
 // TakeFinished returns the attempt IDs of the decisions that the open entry should forget. The next call of any method may overwrite them.
 func (c *Coordinator) TakeFinished() (attemptIDs []uint64) {
@@ -110,5 +112,5 @@ func (c *Coordinator) Tick() (isBusy, needsEntry bool) {
 	if len(c.finished) > 0 {
 		c.finishedTicks++
 	}
-	return len(c.decisions)+len(c.finished) > 0, c.finishedTicks > forgetDelayTicks
+	return c.decisions.GetCount()+len(c.finished) > 0, c.finishedTicks > forgetDelayTicks
 }

@@ -117,6 +117,11 @@ func (t *Transaction) AddOperation(index int, operation *onelogv1.Operation, slo
 // HasVotes reports whether every other shard has evaluated its part in the current attempt.
 func (t *Transaction) HasVotes() bool { return t.phase == phaseVoted }
 
+// hasAttempt reports whether the transaction is in Coordinator.attempts under attemptID.
+func (t *Transaction) hasAttempt(attemptID uint64) bool {
+	return t.attemptID == attemptID && t.phase != phaseIdle
+}
+
 // HasPartIn reports whether matches accepts one of the other shards.
 func (t *Transaction) HasPartIn(matches func(shard uint32) bool) bool {
 	return slices.ContainsFunc(t.parts, func(p part) bool { return matches(p.shard) })

@@ -50,7 +50,7 @@ var transactionMutations = []mutation{
 	},
 	{
 		name:         "running_attempt_is_presumed_aborted",
-		replacements: []replacement{{"internal/txn/coordinator.go", "t := c.attempts[query.AttemptId]; t != nil", "t := c.attempts[query.AttemptId]; false"}},
+		replacements: []replacement{{"internal/txn/coordinator.go", "t := c.attempts.GetValue(query.AttemptId); t != nil", "t := c.attempts.GetValue(query.AttemptId); false"}},
 		tests:        []testName{contentionTest, stepFaultTest},
 	},
 	{

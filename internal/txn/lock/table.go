@@ -4,11 +4,11 @@ package lock
 import (
 	"fmt"
 	"iter"
-	"maps"
 	"math/rand/v2"
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/fifo"
+	"github.com/dorellpay/onelog/internal/txn/attempts"
 )
 
 // Mode is what a request does with a key.
@@ -95,7 +95,7 @@ type release struct {
 //     rather than let it wait, so waits form no lasting cycle.
 type Table struct {
 	locks   map[string]*keyLock
-	holders map[uint64]*Holder
+	holders attempts.Table[*Holder]
 	size    int
 	// releases is ordered by entry number.
 	releases fifo.Queue[release]
@@ -118,10 +118,10 @@ func (t *Table) IsEmpty() bool { return len(t.locks) == 0 && len(t.ranges) == 0 
 func (t *Table) GetSize() int { return t.size }
 
 // FindHolder returns the holder of an attempt, or nil.
-func (t *Table) FindHolder(attemptID uint64) *Holder { return t.holders[attemptID] }
+func (t *Table) FindHolder(attemptID uint64) *Holder { return t.holders.GetValue(attemptID) }
 
-// ListHolders returns the holders in any order. The caller may release them meanwhile.
-func (t *Table) ListHolders() iter.Seq[*Holder] { return maps.Values(t.holders) }
+// ListHolders returns the holders in any order. The caller must not grant or release any meanwhile.
+func (t *Table) ListHolders() iter.Seq[*Holder] { return t.holders.ListValues() }
 
 // ContainsKey is false for a key without a claim and a waiter.
 func (t *Table) ContainsKey(key []byte) bool { return t.locks[string(key)] != nil }
@@ -154,7 +154,7 @@ func (t *Table) ensureLock(key []byte) *keyLock {
 	lock := t.locks[string(key)]
 	if lock == nil {
 		if t.locks == nil {
-			t.locks, t.holders = map[string]*keyLock{}, map[uint64]*Holder{}
+			t.locks = map[string]*keyLock{}
 		}
 		lock = &keyLock{key: string(key)}
 		t.locks[lock.key], lock.claims = lock, lock.inlineClaims[:0]
@@ -170,7 +170,8 @@ func (t *Table) removeIfUnused(lock *keyLock) {
 
 // Grant adds a holder whose claims were admitted in this step, or in an earlier term. It does not keep their keys.
 func (t *Table) Grant(holder *Holder) {
-	if t.holders[holder.AttemptID] != nil {
+	isAdded := t.holders.AddValue(holder.AttemptID, holder)
+	if !isAdded {
 		panic(fmt.Sprintf("attempt %016x already has a holder", holder.AttemptID))
 	}
 	for index := range holder.Claims {
@@ -192,7 +193,7 @@ func (t *Table) Grant(holder *Holder) {
 			t.woundHolder(holder)
 		}
 	}
-	t.holders[holder.AttemptID], t.size = holder, t.size+holder.Size
+	t.size += holder.Size
 }
 
 // GetFirstKey returns a key of a granted holder.
@@ -223,7 +224,7 @@ func (t *Table) Release(holder *Holder, entryNumber uint64) {
 			t.removeIfUnused(lock)
 		}
 	}
-	delete(t.holders, holder.AttemptID)
+	t.holders.RemoveValue(holder.AttemptID)
 	t.size -= holder.Size
 }
 
