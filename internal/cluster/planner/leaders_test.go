@@ -58,7 +58,7 @@ func (m *model) runUnderLoad(planner *Planner, duration time.Duration, getLoad f
 		m.runRound(planner, 1)
 		for id := range m.shards {
 			shard, preferredID := &m.shards[id], m.plan.Topology.Shards[id].NodeIds[0]
-			if shard.leaderID != preferredID && m.findLiveReplica(uint32(id), FindMember(shard.membership, preferredID)) != nil {
+			if shard.leaderID != preferredID && m.nodes[preferredID].slowReason == "" && m.findLiveReplica(uint32(id), FindMember(shard.membership, preferredID)) != nil {
 				shard.leaderID, shard.term = preferredID, shard.term+1
 			}
 		}

@@ -29,6 +29,7 @@ type modelNode struct {
 	maxFormatVersion uint32
 	refusesSnapshots bool
 	isCatchingUp     bool
+	slowReason       string
 	topologyVersion  uint64
 	replicas         map[uint32]*modelReplica
 	load             *nodev1.Load
@@ -221,6 +222,7 @@ func (m *model) getStatus(poll Poll) *nodev1.NodeStatus {
 	status := &nodev1.NodeStatus{State: node.state, Node: node.descriptor, ClusterName: "model", ClusterId: node.clusterID, TopologyVersion: node.topologyVersion}
 	status.MaxFormatVersion, status.ProtectsLostStores, status.Load = m.plan.Topology.FormatVersion, true, node.load
 	status.MaxFormatVersion = max(status.MaxFormatVersion, node.maxFormatVersion)
+	status.SlowReason = node.slowReason
 	status.Ready = node.state == nodev1.NodeStatus_STATE_ACTIVE && !node.isCatchingUp
 	if !poll.OmitReplicas && node.state == nodev1.NodeStatus_STATE_ACTIVE {
 		for _, id := range slices.Sorted(maps.Keys(node.replicas)) {

@@ -61,7 +61,7 @@ func (p *Planner) proposeBalance(now time.Time) []*nodev1.Placement {
 		case state.IsConcentrated:
 			isChanged = p.updateIsolation(shards, state, nodeIDs)
 		case slices.ContainsFunc(nodeIDs, func(id uint32) bool { return p.nodes[id].load.isSaturated() }):
-			isChanged = placement.BalanceLoad(shards, state.ShardIDs, nodeIDs, p.sumShardRates())
+			isChanged = p.balanceCopyset(shards, state.ShardIDs, nodeIDs)
 		}
 		if isChanged {
 			state.balancedAt, hasChanged = now, true
@@ -71,6 +71,21 @@ func (p *Planner) proposeBalance(now time.Time) []*nodev1.Placement {
 		return nil
 	}
 	return shards
+}
+
+// balanceCopyset is placement.BalanceLoad, but a shard whose preferred leader is unfit counts for the node that leads it.
+// After a spread that is the saturated node, which keeps such shards.
+func (p *Planner) balanceCopyset(shards []*nodev1.Placement, shardIDs, fitNodeIDs []uint32) (hasChanged bool) {
+	current := slices.Clone(shards)
+	for _, id := range shardIDs {
+		if leaderID := p.shards[id].leaderID; !slices.Contains(fitNodeIDs, shards[id].NodeIds[0]) && slices.Contains(fitNodeIDs, leaderID) {
+			current[id] = placement.ReplaceLeader(shards[id], leaderID, false)
+		}
+	}
+	if hasChanged = placement.BalanceLoad(current, shardIDs, fitNodeIDs, p.sumShardRates()); hasChanged {
+		copy(shards, current)
+	}
+	return hasChanged
 }
 
 // updateIsolation replaces at most one element of shards, and reports whether it has. fitNodeIDs belong to the concentrated copyset.
