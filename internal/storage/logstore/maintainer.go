@@ -222,7 +222,10 @@ func (m *maintainer) prepareSegment() (err error) {
 	for len(m.dropped) > 0 && old == nil && err == nil {
 		old, m.dropped = m.dropped[0], m.dropped[1:]
 		if !s.isSuitableSize(old.size) || old.sequence <= purgeSequence {
-			old, err = nil, s.directory.fs.Remove(s.directory.getPath(old.sequence, segmentSuffix))
+			if err = s.directory.fs.Remove(s.directory.getPath(old.sequence, segmentSuffix)); err != nil {
+				m.dropped = append(m.dropped, old)
+			}
+			old = nil
 		}
 	}
 	if old != nil {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -77,4 +79,26 @@ func TestPurge_RemovesEveryByteOfEarlierEntriesAndKeepsLaterOnes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestPurge_RepeatsARemovalThatHasFailed(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		const shard = 1
+		h.writeSegments(shard, 4)
+		h.flush(shard, 0)
+		sequence, err := h.store.RollOver(t.Context())
+		require.NoError(t, err)
+		var failedPaths sync.Map
+		h.disk.SetHook(func(operation simdisk.Operation) error {
+			if operation.Kind != simdisk.KindRemove {
+				return nil
+			} else if _, hasFailed := failedPaths.LoadOrStore(operation.Path, true); hasFailed {
+				return nil
+			}
+			return syscall.ENOSPC
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		require.NoError(t, h.store.Purge(ctx, sequence))
+	})
 }
