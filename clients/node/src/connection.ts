@@ -36,6 +36,8 @@ export class Node {
 }
 
 export interface Listener {
+  /** The end of the latest credits from any node. */
+  hasCreditsUntil: number;
   /** Takes the responses out of connection.sent. */
   handleBatch(connection: Connection, batch: kv.ResponseBatch): void;
   /** Takes calls that the connection has given up. */
@@ -144,6 +146,7 @@ export class Connection {
   sendBatch(fields: Partial<kv.RequestBatch>, requests = new BinaryWriter(), now = performance.now()): void {
     const batch = kv.RequestBatch.create(fields);
     batch.sentAtMs = BigInt(Math.floor(now) + 1);
+    batch.hasCredits = now < this.#listener.hasCreditsUntil;
     ({ read: batch.shedReadCount, write: batch.shedWriteCount, hot: batch.shedHotCount } = this.#shedCounts);
     [this.#shedCounts, this.isAwaiting] = [{ read: 0, write: 0, hot: 0 }, true];
     this.#socket.write(encodeFrame(kv.RequestBatch.encode(batch, requests).finish()));
@@ -181,6 +184,9 @@ export class Connection {
     this.#credits.adoptLimit(batch.creditCount, batch.pauseMs, this.#receiveTime);
     this.#hotCredits.adoptLimit(batch.hotCreditCount, batch.hotPauseMs, this.#receiveTime);
     this.#hotSlot = batch.hotSlot;
+    if (batch.creditCount > 0) {
+      this.#listener.hasCreditsUntil = this.#receiveTime + CREDIT_LIFETIME_MS;
+    }
     if (this.node.connection === this && batch.draining) {
       this.#socket.write(encodeFrame(new Uint8Array(), FINAL_FLAG));
       this.#detach([...this.queued.values()], "the node is stopping");

@@ -41,6 +41,7 @@ const ABORTED_FAILURE = createFailure(ErrorCode.TIMEOUT, "the caller has aborted
  */
 export class Router implements Listener {
   readonly closing = new AbortController();
+  hasCreditsUntil = 0;
   readonly #hashBytes: (bytes: Uint8Array) => bigint;
   readonly #clientId = randomBytes(8).readBigUInt64LE() || 1n;
   readonly #shards: Shard[];

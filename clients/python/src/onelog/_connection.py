@@ -40,6 +40,9 @@ class Node:
 
 
 class Listener(Protocol):
+    # This is the end of the latest credits from any node.
+    has_credits_until: float
+
     def handle_batch(self, connection: "Connection", batch: kv.ResponseBatch) -> None:
         """Takes the responses out of connection.sent."""
 
@@ -138,7 +141,8 @@ class Connection(asyncio.Protocol):
 
     def send_batch(self, batch: kv.RequestBatch, now: float | None = None) -> None:
         assert self._transport
-        batch.sent_at_ms = int((now or time.monotonic()) * 1000) + 1
+        now = now or time.monotonic()
+        batch.sent_at_ms, batch.has_credits = int(now * 1000) + 1, now < self._listener.has_credits_until
         if any(self._shed_counts):
             batch.shed_write_count, batch.shed_read_count, batch.shed_hot_count = self._shed_counts
             self._shed_counts = [0, 0, 0]
@@ -172,6 +176,8 @@ class Connection(asyncio.Protocol):
         self._receive_time, self._hot_slot = time.monotonic(), batch.hot_slot
         self._credits.adopt_limit(batch.credit_count, batch.pause_ms, self._receive_time)
         self._hot_credits.adopt_limit(batch.hot_credit_count, batch.hot_pause_ms, self._receive_time)
+        if batch.credit_count:
+            self._listener.has_credits_until = self._receive_time + _CREDIT_LIFETIME
         if self.node.connection is self and batch.draining:
             assert self._transport
             self._transport.write(HEADER.pack(FINAL_FLAG))

@@ -44,6 +44,7 @@ class Router:
 
     def __init__(self, routing: kv.Routing, endpoints: Sequence[str], tls: ssl.SSLContext | None) -> None:
         self.cluster_id, self._endpoints, self.tls = routing.cluster_id, endpoints, tls
+        self.has_credits_until = 0.0
         self._loop, self._client_id = asyncio.get_running_loop(), secrets.randbelow(2**64 - 1) + 1
         self._shards = [Shard(shard.node_ids) for shard in routing.shards]
         self._nodes: dict[int, Node] = {}

@@ -192,7 +192,7 @@ final class Connection {
       size += call.size;
     }
     batch.setSentAtMs(now).setShedReadCount(shedCounts[Call.READ]).setShedWriteCount(shedCounts[Call.WRITE]);
-    batch.setShedHotCount(shedCounts[HOT]);
+    batch.setShedHotCount(shedCounts[HOT]).setHasCredits(now < router.hasCreditsUntil);
     Arrays.fill(shedCounts, 0);
     ping = null;
     isAwaiting = true;
@@ -226,6 +226,9 @@ final class Connection {
     credits.adoptLimit(batch.getCreditCount(), batch.getPauseMs(), receiveTime);
     hotCredits.adoptLimit(batch.getHotCreditCount(), batch.getHotPauseMs(), receiveTime);
     hotSlot = batch.getHotSlot();
+    if (batch.getCreditCount() != 0) {
+      router.hasCreditsUntil = receiveTime + CREDIT_LIFETIME_MS;
+    }
     if (node.connection == this && batch.getDraining()) {
       isDraining = true;
       detach(List.copyOf(queued.values()), "the node is stopping");
