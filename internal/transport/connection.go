@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -35,8 +34,9 @@ type connection struct {
 	isVerified atomic.Bool
 	// hasReceivedFrame is set once the peer has completed the handshake too.
 	hasReceivedFrame atomic.Bool
-	// hasReceivedPosition belongs to the loop.
+	// These two belong to the loop. frame is nil, or the arriving frame with the capacity of its size.
 	hasReceivedPosition bool
+	frame               []byte
 	// closed receives the reason why the socket has ended.
 	closed chan error
 }
@@ -125,32 +125,51 @@ func (t *Transport) exchangeHellos(c *connection, socket net.Conn) (err error) {
 
 func (c *connection) close() { c.socket.Close() }
 
-// HandleInput implements eventloop.Handler.
+// HandleInput implements eventloop.Handler. It copies each byte once, into memory that the entries of the frame then alias.
 func (c *connection) HandleInput(input []byte) (consumedSize int, err error) {
 	for {
-		header, messages, size, err := decodeFrame(input[consumedSize:])
-		if size == 0 {
+		if c.frame == nil {
+			size, err := decodeFrameSize(input[consumedSize:])
+			if size == 0 {
+				return consumedSize, err
+			}
+			c.frame = make([]byte, 0, size)
+		}
+		size := min(len(input)-consumedSize, cap(c.frame)-len(c.frame))
+		c.frame, consumedSize = append(c.frame, input[consumedSize:][:size]...), consumedSize+size
+		if len(c.frame) < cap(c.frame) {
+			return consumedSize, nil
+		}
+		err := c.handleFrame(c.frame)
+		if c.frame = nil; err != nil {
 			return consumedSize, err
-		}
-		consumedSize += size
-		c.flags.Store(uint32(header.flags ^ FlagDeclinesLeadership))
-		if err := c.peer.recordFrame(c, header); err != nil {
-			return consumedSize, err
-		}
-		if !c.hasReceivedFrame.Load() {
-			c.hasReceivedFrame.Store(true)
-			c.isVerified.Store(true)
-			c.peer.attempted.Store(true)
-		}
-		if !c.hasReceivedPosition && header.logOffset != 0 {
-			c.hasReceivedPosition = true
-			// Every log submission that the peer's messages cause then includes its boot.
-			c.peer.transport.persistSightings()
-		}
-		if len(messages) > 0 {
-			c.peer.transport.config.OnMessages(c.peer, bytes.Clone(messages))
 		}
 	}
+}
+
+func (c *connection) handleFrame(frame []byte) error {
+	header, messages, _, err := decodeFrame(frame)
+	if err != nil {
+		return err
+	}
+	c.flags.Store(uint32(header.flags ^ FlagDeclinesLeadership))
+	if err := c.peer.recordFrame(c, header); err != nil {
+		return err
+	}
+	if !c.hasReceivedFrame.Load() {
+		c.hasReceivedFrame.Store(true)
+		c.isVerified.Store(true)
+		c.peer.attempted.Store(true)
+	}
+	if !c.hasReceivedPosition && header.logOffset != 0 {
+		c.hasReceivedPosition = true
+		// Every log submission that the peer's messages cause then includes its boot.
+		c.peer.transport.persistSightings()
+	}
+	if len(messages) > 0 {
+		c.peer.transport.config.OnMessages(c.peer, messages)
+	}
+	return nil
 }
 
 // HandleNotification implements eventloop.Handler.

@@ -130,18 +130,24 @@ func sealFrame(frame []byte, header frameHeader) {
 	binary.LittleEndian.PutUint32(frame[4:], crc32.Checksum(frame[8:], castagnoli))
 }
 
-// decodeFrame decodes the frame at the start of input, which messages alias. size is 0
-// if the frame is incomplete or invalid.
-func decodeFrame(input []byte) (header frameHeader, messages []byte, size int, err error) {
+// decodeFrameSize returns the size of the frame at the start of input, or 0 if its header is incomplete or invalid.
+func decodeFrameSize(input []byte) (int, error) {
 	if len(input) < FrameHeaderSize {
-		return frameHeader{}, nil, 0, nil
+		return 0, nil
 	}
 	bodySize := binary.LittleEndian.Uint32(input)
 	if bodySize > maxQueueBytes {
-		return frameHeader{}, nil, 0, fmt.Errorf("%w: frame of %d bytes, the limit is %d", errIncompatible, bodySize, maxQueueBytes)
+		return 0, fmt.Errorf("%w: frame of %d bytes, the limit is %d", errIncompatible, bodySize, maxQueueBytes)
 	}
-	if size = FrameHeaderSize + int(bodySize); len(input) < size {
-		return frameHeader{}, nil, 0, nil
+	return FrameHeaderSize + int(bodySize), nil
+}
+
+// decodeFrame decodes the frame at the start of input, which messages alias. size is 0
+// if the frame is incomplete or invalid.
+func decodeFrame(input []byte) (header frameHeader, messages []byte, size int, err error) {
+	size, err = decodeFrameSize(input)
+	if size == 0 || len(input) < size {
+		return frameHeader{}, nil, 0, err
 	}
 	checksum := crc32.Checksum(input[8:size], castagnoli)
 	if expected := binary.LittleEndian.Uint32(input[4:]); checksum != expected {
