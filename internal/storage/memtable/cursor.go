@@ -1,10 +1,8 @@
 package memtable
 
 import (
-	"cmp"
 	"encoding/binary"
 	"math/bits"
-	"slices"
 )
 
 // minRadixCount is the number of items from which 256 buckets cost less than comparisons.
@@ -97,11 +95,30 @@ func (a arena) sortItems(items, spare []sortItem, offset int) {
 		}
 		if group := items[start:end]; len(group) > 1 {
 			for i := range group {
+				if ahead := start + i + prefetchDistance; offset == 8 && ahead < len(items) {
+					a.prefetchHead(items[ahead].reference)
+				}
 				group[i].digit = getDigit(getKey(a.getEntry(group[i].reference)), offset)
 			}
 			a.sortItems(group, spare, offset)
 		}
 		start = end
+	}
+}
+
+// insertItems sorts few items, or items with equal digits, of which at most 9 end inside the digit and so have to move.
+func insertItems(items []sortItem, offset int) {
+	// A key that ends inside the digit precedes its zero-extended forms.
+	maxSize := uint32(offset + 9)
+	precedes := func(x, y *sortItem) bool {
+		return x.digit < y.digit || x.digit == y.digit && x.keySize < min(y.keySize, maxSize)
+	}
+	for i := 1; i < len(items); i++ {
+		item, j := items[i], i
+		for ; j > 0 && precedes(&item, &items[j-1]); j-- {
+			items[j] = items[j-1]
+		}
+		items[j] = item
 	}
 }
 
@@ -112,16 +129,7 @@ func sortDigits(items, spare []sortItem, offset int) {
 		differences |= item.digit ^ items[0].digit
 	}
 	if len(items) < minRadixCount || differences == 0 {
-		slices.SortFunc(items, func(x, y sortItem) int {
-			if x.digit < y.digit {
-				return -1
-			}
-			if x.digit > y.digit {
-				return 1
-			}
-			// A key that ends inside the digit precedes its zero-extended forms.
-			return cmp.Compare(min(int(x.keySize), offset+9), min(int(y.keySize), offset+9))
-		})
+		insertItems(items, offset)
 		return
 	}
 	shift := max(bits.Len64(differences)-8, 0)
