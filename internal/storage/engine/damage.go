@@ -9,6 +9,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -33,13 +34,16 @@ const (
 // ErrDamaged reports damage that is confined to one shard. It does not wrap disk.ErrCorrupt.
 var ErrDamaged = errors.New("damaged replica")
 
-// damageState is guarded by Engine.mutex, except for its channels and storedTables.
+// damageState is guarded by Engine.mutex, except for its channels, storedTables and hasSuspectedState.
 type damageState struct {
 	// tables maps the name of a damaged file to its shard.
 	tables map[string]*shard
 	// lostRanges and descriptions are by shard ID. They are replaced, never modified.
 	lostRanges   map[uint32][]keyRange
 	descriptions map[uint32]string
+
+	// hasSuspectedState is set once shard.mayLackState has been for any shard.
+	hasSuspectedState atomic.Bool
 
 	wakeup chan struct{}
 	// lock serializes refreshDamage, and guards storedTables, the content of the file.
@@ -57,8 +61,16 @@ func (e *Engine) GetDamage() map[uint32]string {
 // MayLackState reports whether damage may have hit the shard's state key. A restart needs that key,
 // so a loaded replica must flush even without new entries.
 func (e *Engine) MayLackState(span keyspace.Span) bool {
+	if !e.damage.hasSuspectedState.Load() {
+		return false
+	}
 	owner := e.findShard(span.StateKey)
 	return owner != nil && owner.mayLackState.Load()
+}
+
+func (e *Engine) suspectState(owner *shard) {
+	e.damage.hasSuspectedState.Store(true)
+	owner.mayLackState.Store(true)
 }
 
 func (e *Engine) hasDamagedTable(owner *shard) bool {
@@ -87,7 +99,7 @@ func (e *Engine) addDamagedTable(owner *shard, name string, cause error) {
 	e.damage.tables[name] = owner
 	e.mutex.Unlock()
 	if wakeup.Signal(e.damage.wakeup); isNew {
-		owner.mayLackState.Store(true)
+		e.suspectState(owner)
 		e.options.Logger.Error("a table is damaged", "shard", owner.span.Shard, "table", name, "error", cause.Error())
 	}
 }

@@ -85,8 +85,8 @@ type Engine struct {
 	corruptionOnce sync.Once
 	// These are the last arguments of SetShortOfSpace and SetOutOfSpace.
 	isShortOfSpace, isOutOfSpace atomic.Bool
-	// shards is in key order. It is replaced under mutex, never modified.
-	shards         atomic.Pointer[[]*shard]
+	// directory is replaced under mutex.
+	directory      atomic.Pointer[shardDirectory]
 	hashSeed       maphash.Seed
 	filterRequests chan *shard
 
@@ -172,7 +172,7 @@ func newEngine(options Options) *Engine {
 		},
 	}
 	e.tuning.MinExpiredBytes = min(e.tuning.MinExpiredBytes, uint64(options.MemtableBudget/64+1))
-	e.shards.Store(&[]*shard{})
+	e.directory.Store(new(shardDirectory))
 	e.runSets.Store(&runSets{})
 	for _, span := range options.Spans {
 		e.registerShard(span)

@@ -205,7 +205,7 @@ func (e *Engine) buildFilter(shard *shard) error {
 }
 
 func (e *Engine) getFilterBytes() (size int) {
-	for _, shard := range *e.shards.Load() {
+	for _, shard := range e.listShards() {
 		size += shard.filter.Load().getSize()
 	}
 	return size

@@ -212,7 +212,7 @@ func (e *Engine) handleMaintenanceError(err error) {
 	err = e.checkError(err)
 	e.scheduler.failure.Store(&err)
 	// A failed compaction has discarded nothing.
-	for _, shard := range *e.shards.Load() {
+	for _, shard := range e.listShards() {
 		shard.discardedBytes.Store(0)
 	}
 	if e.ctx.Err() == nil {

@@ -9,7 +9,7 @@ func (e *Engine) GetLargestRawShardSize() (largestSize uint64) {
 		return 0
 	}
 	defer e.calls.Done()
-	for _, shard := range *e.shards.Load() {
+	for _, shard := range e.listShards() {
 		levels, _ := e.db.SSTables(pebble.WithKeyRangeFilter(shard.span.StateKey, shard.span.End), pebble.WithProperties())
 		var size uint64
 		for _, tables := range levels {

@@ -198,7 +198,7 @@ func (e *Engine) fitFilters() (err error) {
 	defer e.isLoadingFilters.Store(false)
 	var plans []filterPlan
 	var wideSize, size uint64
-	for _, owner := range *e.shards.Load() {
+	for _, owner := range e.listShards() {
 		err = cmp.Or(err, e.ignoreDamage(e.loadSummaries(owner)))
 		for _, member := range e.getRunSet(owner).listRuns() {
 			if summary := member.summary.Load(); summary != nil {

@@ -106,14 +106,27 @@ func (e *Engine) LoadState(span keyspace.Span) (*nodev1.AppliedState, error) {
 	return stored.applied, nil
 }
 
+// shardDirectory lists the registered shards in key order. It is replaced, never modified.
+type shardDirectory struct {
+	shards []*shard
+	// ends has getPrefixNumber of the end of each span, so that a search reads no shard.
+	ends []uint32
+}
+
+// getPrefixNumber returns the slot and the kind of key, padded with zeros.
+func getPrefixNumber(key []byte) uint32 {
+	var padded [4]byte
+	copy(padded[:keyspace.PrefixSize], key)
+	return binary.BigEndian.Uint32(padded[:])
+}
+
+func (e *Engine) listShards() []*shard { return e.directory.Load().shards }
+
 // searchShards returns the shards and the index of the first that ends above key.
 func (e *Engine) searchShards(key []byte) ([]*shard, int) {
-	shards := *e.shards.Load()
-	index, isEnd := slices.BinarySearchFunc(shards, key, func(s *shard, key []byte) int { return bytes.Compare(s.span.End, key) })
-	if isEnd {
-		index++
-	}
-	return shards, index
+	directory := e.directory.Load()
+	index, _ := slices.BinarySearch(directory.ends, getPrefixNumber(key)+1)
+	return directory.shards, index
 }
 
 // findShard returns the registered shard whose span has key, or nil.
@@ -138,8 +151,10 @@ func (e *Engine) registerShard(span keyspace.Span) *shard {
 		shards, index := e.searchShards(span.StateKey)
 		entry = &shard{span: span, lock: make(chan struct{}, 1), flushCount: len(shards)}
 		entry.missBudget.Store(e.tuning.MinMissCount)
-		shards = slices.Insert(slices.Clone(shards), index, entry)
-		e.shards.Store(&shards)
+		e.directory.Store(&shardDirectory{
+			shards: slices.Insert(slices.Clone(shards), index, entry),
+			ends:   slices.Insert(slices.Clone(e.directory.Load().ends), index, getPrefixNumber(span.End)),
+		})
 	}
 	return entry
 }

@@ -22,7 +22,7 @@ const (
 // pauses. When the shortage begins, every shard becomes a candidate for a rewrite.
 func (e *Engine) SetShortOfSpace(isShort bool) {
 	if wasShort := e.isShortOfSpace.Swap(isShort); isShort && !wasShort {
-		for _, shard := range *e.shards.Load() {
+		for _, shard := range e.listShards() {
 			e.scheduler.addExpiryCandidate(shard)
 			e.addRunCandidate(shard)
 		}
@@ -32,7 +32,7 @@ func (e *Engine) SetShortOfSpace(isShort bool) {
 // SetOutOfSpace lowers the flushed bytes at which a shard that is short of space is rewritten.
 func (e *Engine) SetOutOfSpace(isOut bool) {
 	if wasOut := e.isOutOfSpace.Swap(isOut); isOut && !wasOut {
-		for _, shard := range *e.shards.Load() {
+		for _, shard := range e.listShards() {
 			e.scheduler.addExpiryCandidate(shard)
 		}
 	}
@@ -41,7 +41,7 @@ func (e *Engine) SetOutOfSpace(isOut bool) {
 // handleCompactionError replaces a compaction that does not fit on the disk with rewrites, which take one shard at a time.
 func (e *Engine) handleCompactionError(err error) {
 	if errors.Is(err, syscall.ENOSPC) {
-		for _, shard := range *e.shards.Load() {
+		for _, shard := range e.listShards() {
 			shard.unmergedBytes.Store(math.MaxInt64)
 			e.scheduler.addExpiryCandidate(shard)
 		}
@@ -93,7 +93,7 @@ func (e *Engine) GetLargestShardSize() (size int64) {
 		return 0
 	}
 	defer e.calls.Done()
-	for _, shard := range *e.shards.Load() {
+	for _, shard := range e.listShards() {
 		if storedBytes, err := e.db.EstimateDiskUsage(shard.span.StateKey, shard.span.End); err == nil {
 			size = max(size, int64(storedBytes))
 		}

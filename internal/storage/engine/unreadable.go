@@ -93,7 +93,7 @@ func (e *Engine) rereadTable(name string, previous readFailure) {
 	}
 	e.mutex.Unlock()
 	if isFailing && !hasFailed {
-		owner.mayLackState.Store(true)
+		e.suspectState(owner)
 		e.options.Logger.Error("a table is unreadable", "table", name, "error", err)
 	}
 	if isFailing != hasFailed {
