@@ -150,29 +150,34 @@ func (f *flusher) computePhase(logBytes uint64, isCongested bool) uint64 {
 // entries the log wants to drop.
 func (w *worker) selectFlushes(pinning []uint32) (selected []*hostedReplica) {
 	f, s := &w.flusher, w.store
-	stats := s.log.GetStats()
-	phase := f.computePhase(stats.PayloadBytes+stats.PaddingBytes, s.congestion.GetRemainingTime() > 0)
+	phase := f.computePhase(s.log.GetAppendedBytes(), s.congestion.GetRemainingTime() > 0)
 	// The node ID keeps the replicas of one shard from flushing together.
 	firstPhase, turnCount := f.phase+1+uint64(s.identity.NodeId)*7, phase-f.phase
 	f.phase, f.hasLargeShard = phase, false
 
+	trigger := f.getTotalTrigger()
+	exceedsTrigger := f.total.exceeds(trigger)
 	var others []*hostedReplica
 	for index, hosted := range w.replicas {
 		state := &hosted.flush
 		isDue := state.request != nil || s.engine.MayLackState(hosted.span)
+		hasTurn := (uint64(index)-firstPhase)%phaseCount < turnCount
+		isSelected := hasTurn || isDue || f.isLarge(state.usage) || slices.Contains(pinning, hosted.span.Shard)
+		// Most replicas end here, before their own state is loaded.
+		if !isSelected && !exceedsTrigger {
+			continue
+		}
 		if hosted.suspended || hosted.GetAppliedIndex() == state.flushedIndex && !isDue || state.isHeld && state.request == nil ||
 			state.done != nil || w.now < state.retryTime || (s.config.HoldFlush != nil && s.config.HoldFlush(hosted.GetShard())) {
 			continue
 		}
-		hasTurn := (uint64(index)-firstPhase)%phaseCount < turnCount
-		if hasTurn || isDue || f.isLarge(state.usage) || slices.Contains(pinning, hosted.GetShard()) {
+		if isSelected {
 			selected = append(selected, hosted)
 		} else {
 			others = append(others, hosted)
 		}
 	}
-	trigger := f.getTotalTrigger()
-	if len(selected) > 0 || !f.total.exceeds(trigger) {
+	if len(selected) > 0 || !exceedsTrigger {
 		return selected
 	}
 

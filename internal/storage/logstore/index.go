@@ -43,6 +43,9 @@ type logIndex struct {
 	segments []*segment
 	// movedSegments are those with a moved file.
 	movedSegments []*segment
+	// unflushedBound is nil, or a segment that no unflushed entry precedes. It stays
+	// one, because entries enter only the active segment, and a flushed index never falls.
+	unflushedBound *segment
 	// frameNumber is the last frame, and shardFrameNumber the last with a shard record.
 	frameNumber, shardFrameNumber uint64
 	nodeState                     []byte

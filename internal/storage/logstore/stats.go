@@ -39,6 +39,13 @@ func (s *Store) GetStats() Stats {
 	return stats
 }
 
+// GetAppendedBytes returns the sum of Stats.PayloadBytes and Stats.PaddingBytes, without a visit of each shard.
+func (s *Store) GetAppendedBytes() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.counters.PayloadBytes + s.counters.PaddingBytes
+}
+
 // GetFlushCandidates returns the shards with unflushed entries that are older
 // than 3/4 of the age limit or were moved aside, oldest first. While the
 // disk is nearly full, it returns every shard whose flush can free a segment. It also returns those that Purge awaits.
@@ -47,9 +54,11 @@ func (s *Store) GetFlushCandidates() []uint32 {
 	defer s.mutex.Unlock()
 	// The margin lowers the age limit, but must not shorten the time that a flush has before it.
 	age := max(3*s.getMaxUnflushedAge()-s.getElectionMargin(), 0) / 4
-	if pinned := s.index.findPinnedSegment(); pinned != nil && s.GetFlushLag() != FlushLagNone {
+	if s.GetFlushLag() != FlushLagNone {
 		// The log may have stopped growing, so the shards that cause the lag must be among them.
-		age = min(age, s.index.getAge(pinned)-1)
+		if pinned := s.index.findPinnedSegment(); pinned != nil {
+			age = min(age, s.index.getAge(pinned)-1)
+		}
 	}
 	if s.maintainer.getSpaceError() != nil || s.LacksSpace() {
 		age = min(age, s.index.getActiveSegment().dataSize)
@@ -61,13 +70,23 @@ func (s *Store) GetFlushCandidates() []uint32 {
 }
 
 func (x *logIndex) findShardsOlderThan(age int64) []uint32 {
+	if x.unflushedBound != nil && x.getAge(x.unflushedBound) <= age && len(x.movedSegments) == 0 {
+		return nil
+	}
 	var ids []uint32
 	sequences := map[uint32]uint64{}
+	x.unflushedBound = x.getActiveSegment()
 	for id, shard := range x.shards {
-		if i := shard.findExtentAfter(shard.flushedIndex); i < len(shard.extents) {
-			if e := &shard.extents[i]; e.isMoved() || x.getAge(e.segment) > age {
-				ids, sequences[id] = append(ids, id), e.segment.sequence
-			}
+		i := shard.findExtentAfter(shard.flushedIndex)
+		if i == len(shard.extents) {
+			continue
+		}
+		e := &shard.extents[i]
+		if e.segment.sequence < x.unflushedBound.sequence {
+			x.unflushedBound = e.segment
+		}
+		if e.isMoved() || x.getAge(e.segment) > age {
+			ids, sequences[id] = append(ids, id), e.segment.sequence
 		}
 	}
 	slices.SortFunc(ids, func(a, b uint32) int { return cmp.Or(cmp.Compare(sequences[a], sequences[b]), cmp.Compare(a, b)) })
