@@ -62,6 +62,7 @@ type Bounds struct {
 
 // listOffsets returns the sorted bounds of the voters' clocks that agree with cluster time, and the number of voters with a reading.
 func (r *Readings) listOffsets(ownID uint32, voters []Voter) (lower, upper []int64, readingCount int) {
+	lower, upper = make([]int64, 0, len(voters)), make([]int64, 0, len(voters))
 	for _, voter := range voters {
 		reading := Reading{MinOffset: r.steady, MaxOffset: r.steady}
 		// A node that has lost its store has started another steady clock.

@@ -108,6 +108,16 @@ func (g *Group) findMember(replicaID uint64) *member {
 	return nil
 }
 
+// hasMember is slices.ContainsFunc without a copy of each member, which spans three cache lines.
+func (g *Group) hasMember(predicate func(*member) bool) bool {
+	for index := range g.members {
+		if predicate(&g.members[index]) {
+			return true
+		}
+	}
+	return false
+}
+
 func (g *Group) findMemberOnNode(nodeID uint32) *member {
 	for index := range g.members {
 		if g.members[index].nodeID == nodeID {

@@ -24,3 +24,16 @@ func (s *StreamSet) prefetchGroups(decoder wire.Decoder) {
 		}
 	}
 }
+
+// PrefetchMembers prepares a pass over the members. Only a leader reads their progress.
+func (g *Group) PrefetchMembers() {
+	if g.leader != nil {
+		prefetch.LoadValue(g.leader)
+		prefetch.LoadSlice(g.members)
+		return
+	}
+	for index := range g.members {
+		prefetch.LoadValue(&g.members[index].id)
+		prefetch.LoadValue(&g.members[index].link)
+	}
+}

@@ -1,8 +1,6 @@
 package consensus
 
 import (
-	"slices"
-
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/transport"
 )
@@ -50,7 +48,7 @@ func (g *Group) UpdateSpace(ownFlags transport.Flags) {
 		}
 		return m.link.GetFlags()&flag != 0
 	}
-	hasLowMember := slices.ContainsFunc(g.members, func(m member) bool { return hasFlag(&m, transport.FlagLowOnSpace) })
+	hasLowMember := g.hasMember(func(m *member) bool { return hasFlag(m, transport.FlagLowOnSpace) })
 	if g.shard == keyspace.MetadataShard || !hasLowMember && !g.space.hasLowMember {
 		return
 	}

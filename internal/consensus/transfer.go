@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/transport"
@@ -122,13 +121,13 @@ func (g *Group) tickTransfer() (busy bool) {
 // ReachesAllVoters reports whether this replica has a connection to each voter, and each is fit. One that reaches
 // no majority is unfit. It must be replaced, so no leadership moves for its sake.
 func (g *Group) ReachesAllVoters() bool {
-	return !slices.ContainsFunc(g.members, func(other member) bool {
+	return !g.hasMember(func(other *member) bool {
 		return other.link != nil && !other.isLearner && (!other.isLive() || other.link.GetFlags()&transport.FlagUnfit != 0)
 	})
 }
 
 func (g *Group) hasDisconnectedVoter() bool {
-	return slices.ContainsFunc(g.members, func(other member) bool { return !other.isLearner && !other.isLive() })
+	return g.hasMember(func(other *member) bool { return !other.isLearner && !other.isLive() })
 }
 
 func (m *member) declinesLeadership() bool {
@@ -151,7 +150,7 @@ func (g *Group) tickCutLink() (hasSuccessor bool) {
 }
 
 func (g *Group) hasLiveLearner() bool {
-	return slices.ContainsFunc(g.members, func(other member) bool { return other.isLearner && other.isLive() })
+	return g.hasMember(func(other *member) bool { return other.isLearner && other.isLive() })
 }
 
 // tickPreferredMembers starts a transfer to the best member that should lead instead of this one,

@@ -98,12 +98,11 @@ func (w *worker) finishLoad(load entryLoad, entries []*raftpb.Entry) {
 }
 
 // limitCatchUpCaches runs at each tick, and divides the budget among the replicas that retain entries.
-func (w *worker) limitCatchUpCaches() {
+func (w *worker) limitCatchUpCaches(retainingCount int) {
 	// The list must not keep a removed replica in memory.
 	w.loader.dropLoads(func(load entryLoad) bool { return !load.group.RetainsEntries() || !load.group.IsActive() })
-	retainingCount := 0
-	for _, hosted := range w.replicas {
-		retainingCount += int(countIf(hosted.RetainsEntries()))
+	if retainingCount == 0 {
+		return
 	}
 	for _, hosted := range w.replicas {
 		if hosted.RetainsEntries() {

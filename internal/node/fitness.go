@@ -69,11 +69,11 @@ func (s *store) isReady() bool {
 }
 
 // updateHealth runs at each tick of the worker.
-func (w *worker) updateHealth() {
+func (w *worker) updateHealth(summary *tickSummary) {
 	w.health.HasShards.Store(len(w.expectedShards) > 0)
 	w.health.KnowsLeader.Store(slices.ContainsFunc(w.replicas, func(hosted *hostedReplica) bool { return hosted.IsActive() && hosted.HasLeader() }))
-	w.updateMajority()
-	w.missesVoter.Store(slices.ContainsFunc(w.replicas, func(hosted *hostedReplica) bool { return !hosted.ReachesAllVoters() }))
+	w.updateMajority(summary.followsWithoutMajority)
+	w.missesVoter.Store(summary.missesVoter)
 	if w.store.health.CannotCallPeers() {
 		ledCount := uint32(0)
 		for _, hosted := range w.replicas {
@@ -96,14 +96,11 @@ func (w *worker) updateHealth() {
 }
 
 // updateMajority finds a follower without a majority, or a worker none of whose replicas has had one for a while, as after a start.
-func (w *worker) updateMajority() {
-	isFollowing := slices.ContainsFunc(w.replicas, func(hosted *hostedReplica) bool {
-		return hosted.HasLeader() && !hosted.HasLiveMajority() && hosted.IsServing()
-	})
+func (w *worker) updateMajority(followsWithoutMajority bool) {
 	if !slices.ContainsFunc(w.replicas, (*hostedReplica).IsVoter) || slices.ContainsFunc(w.replicas, (*hostedReplica).HasLiveMajority) {
 		w.majorityAt = w.now
 	}
-	w.lacksMajority.Store(isFollowing || w.now-w.majorityAt > transport.ResponseTimeout.Milliseconds())
+	w.lacksMajority.Store(followsWithoutMajority || w.now-w.majorityAt > transport.ResponseTimeout.Milliseconds())
 }
 
 // handOverLeadership returns when no other replica can take a leadership and

@@ -112,24 +112,38 @@ func (w *worker) applyTopology() {
 
 // activateReplicas starts each replica that has evidence of a current disk, once
 // no reachable peer has found any of an old one.
-func (w *worker) activateReplicas() (anyPending bool) {
-	attemptedAll := w.store.transport.HasAttemptedAll() && w.store.hasQueriedTopologies() && w.store.ctx.Err() == nil
-	loss := w.store.getPossibleLoss()
+func (w *worker) activateReplicas() {
+	conditions := w.getActivationConditions()
 	for _, hosted := range w.replicas {
-		if !hosted.evidence.isCreated {
-			hosted.SetTailLoss(loss)
-		}
-		if anyPending = w.updateMarker(hosted) || anyPending; hosted.IsActive() || hosted.suspended || w.isRevoked(hosted) {
-			continue
-		}
-		if attemptedAll && hosted.CanActivate() {
-			hosted.Activate()
-			w.markDirty(hosted)
-		} else {
-			anyPending = true
-		}
+		w.activateReplica(hosted, conditions)
 	}
-	return anyPending
+}
+
+// activationConditions is the state of the node on which the activation of each replica depends.
+type activationConditions struct {
+	hasAttemptedAll bool
+	loss            logstore.TailLoss
+}
+
+func (w *worker) getActivationConditions() activationConditions {
+	s := w.store
+	return activationConditions{s.transport.HasAttemptedAll() && s.hasQueriedTopologies() && s.ctx.Err() == nil, s.getPossibleLoss()}
+}
+
+func (w *worker) activateReplica(hosted *hostedReplica, conditions activationConditions) (isPending bool) {
+	if !hosted.evidence.isCreated {
+		hosted.SetTailLoss(conditions.loss)
+	}
+	isPending = w.updateMarker(hosted)
+	if hosted.IsActive() || hosted.suspended || w.isRevoked(hosted) {
+		return isPending
+	}
+	if !conditions.hasAttemptedAll || !hosted.CanActivate() {
+		return true
+	}
+	hosted.Activate()
+	w.markDirty(hosted)
+	return isPending
 }
 
 func (w *worker) handlePeerChange(nodeID uint32, up bool) {
@@ -140,39 +154,6 @@ func (w *worker) handlePeerChange(nodeID uint32, up bool) {
 		w.markDirty(hosted)
 	}
 	w.activateReplicas()
-}
-
-// handleTick reports whether the next tick is due after consensus.TickInterval.
-func (w *worker) handleTick() (busy bool) {
-	busy = w.activateReplicas() || w.hadInput
-	w.hadInput = false
-	busy = w.tickDirectCalls() || busy
-	audits := w.now >= w.nextAudit
-	if audits {
-		w.nextAudit = w.now + consensus.AuditInterval.Milliseconds()
-	}
-	for _, hosted := range w.replicas {
-		if audits {
-			hosted.Audit()
-		}
-		if replicaBusy := hosted.Tick(); replicaBusy || audits {
-			busy = true
-			w.markDirty(hosted)
-		}
-	}
-	w.allowWallClocks()
-	w.updateHealth()
-	w.ready.Store(!slices.ContainsFunc(w.expectedShards, func(shard uint32) bool {
-		return w.shards[shard] == nil || !w.shards[shard].IsServing()
-	}))
-	if w.store.getWorker(keyspace.MetadataShard) == w {
-		metadata := w.shards[keyspace.MetadataShard]
-		w.store.leadsMetadata.Store(metadata != nil && metadata.IsLeader())
-	}
-	w.limitCatchUpCaches()
-	w.memtableBytes.Store(w.flusher.total.memtable)
-	w.startFlush(w.updateSpace(audits))
-	return busy
 }
 
 func (w *worker) isHandingOver() bool {

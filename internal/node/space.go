@@ -45,22 +45,12 @@ func (w *worker) setCurrent(hosted *hostedReplica, isCurrent bool) {
 	}
 }
 
-// updateSpace runs at each tick, and returns the shards that must flush to free space.
-func (w *worker) updateSpace(isAudit bool) (shards []uint32) {
-	space := w.store.space.report.Load()
-	if isAudit {
-		w.reclaimIdleShards(space.isLow())
-	}
-	w.checkFollowerLag()
-	shards = w.store.log.GetFlushCandidates()
-	for _, hosted := range w.replicas {
-		hosted.UpdateSpace(space.flags)
-		w.setCurrent(hosted, w.now >= w.store.followerLagEnd.Load() && hosted.AreMembersHealthy())
-		if index := hosted.space.dueIndex; hosted.flush.flushedIndex < index && index <= hosted.GetAppliedIndex() {
-			shards = append(shards, hosted.GetShard())
-		}
-	}
-	return shards
+// updateSpace runs at each tick, and reports whether the replica must flush to free space.
+func (w *worker) updateSpace(hosted *hostedReplica) (isFlushDue bool) {
+	hosted.UpdateSpace(w.store.space.report.Load().flags)
+	w.setCurrent(hosted, w.now >= w.store.followerLagEnd.Load() && hosted.AreMembersHealthy())
+	index := hosted.space.dueIndex
+	return hosted.flush.flushedIndex < index && index <= hosted.GetAppliedIndex()
 }
 
 // checkFollowerLag looks for a follower that lacks what its leader had applied at the last check.
@@ -99,8 +89,7 @@ type idleShard struct {
 
 func (w *worker) reclaimIdleShards(isLowOnSpace bool) {
 	s, r := w.store, &w.reclaimer
-	stats := s.log.GetStats()
-	logBytes := stats.PayloadBytes + stats.PaddingBytes
+	logBytes := s.log.GetAppendedBytes()
 	isLogSlow := int64(logBytes-r.logBytes)*int64(maxReclaimDelay/consensus.AuditInterval) < s.config.LogReplayBudget
 	r.logBytes = logBytes
 	var idleShards []idleShard

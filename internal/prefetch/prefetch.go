@@ -28,3 +28,13 @@ func LoadSlice[T any](elements []T) {
 func LoadEnd[T any](elements []T) {
 	LoadSlice(elements[max(len(elements)-1, 0):min(len(elements)+1, cap(elements))])
 }
+
+// LoadAhead serves a loop that is at remaining[0]. It calls load for an element with each depth below depthCount, one in each of
+// the iterations before the element's own. A call prefetches what is depth pointers away, and reads only what earlier depths have named.
+func LoadAhead[T any](remaining []T, depthCount int, load func(element T, depth int)) {
+	for depth := range depthCount {
+		if distance := depthCount - depth; distance < len(remaining) {
+			load(remaining[distance], depth)
+		}
+	}
+}

@@ -11,12 +11,16 @@ type clockBounds struct {
 	clock.Bounds
 	readings   *clock.Readings
 	membership *nodev1.Membership
+	voters     []clock.Voter
 }
 
 func (s *Shard) getClockBounds() *clock.Bounds {
 	cached, readings, membership := &s.clockBounds, s.host.GetClockReadings(), s.GetMembership()
 	if readings != nil && (readings != cached.readings || membership != cached.membership) {
-		*cached = clockBounds{Bounds: readings.GetBounds(s.GetNodeID(), listVoters(membership)), readings: readings, membership: membership}
+		if membership != cached.membership {
+			cached.voters = listVoters(membership)
+		}
+		cached.Bounds, cached.readings, cached.membership = readings.GetBounds(s.GetNodeID(), cached.voters), readings, membership
 		cached.DelayExpiry(s.getExpiryDelay(cached.Bounds))
 	}
 	return &cached.Bounds
