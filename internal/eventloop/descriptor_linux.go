@@ -25,12 +25,18 @@ type descriptor struct {
 	readQuota  int
 	unsentSize atomic.Int64
 
-	mutex sync.Mutex
+	// sendMutex is held across the system call, and guards sending. A writer never waits for it, because a
+	// loop that blocks on a mutex loses its thread. The holder releases it under mutex, once output is empty or blocked.
+	sendMutex sync.Mutex
+	sending   byteQueue
+	// mutex guards output, which follows sending, and sendingSize, the size of sending.
+	mutex       sync.Mutex
+	output      byteQueue
+	sendingSize int
 	// closeMutex lets hasUnreadInput use fd without waiting for a writer, which may have been preempted.
 	closeMutex sync.Mutex
-	// fd is -1 after closeDescriptor, which holds both mutexes, and only follows the release of the socket.
-	fd     int
-	output byteQueue
+	// fd is -1 after closeDescriptor, which holds all three mutexes, and only follows the release of the socket.
+	fd int
 }
 
 // transferBytes bypasses the scheduler, because the descriptors do not block. The calls
@@ -73,33 +79,57 @@ func (d *descriptor) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-// flushOutput reports whether output remains.
-func (d *descriptor) flushOutput() (isBlocked bool, err error) {
+// flushOutput sends what the system takes. hasSent is false if it has left that to a concurrent call.
+func (d *descriptor) flushOutput() (hasSent bool, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	output := d.output.getBytes()
-	if len(output) == 0 {
-		return false, nil
+	if hasSent = d.sendMutex.TryLock(); hasSent {
+		err = d.sendQueues()
+		d.sendMutex.Unlock()
 	}
-	size, errno := transferBytes(unix.SYS_SENDTO, d.fd, output, unix.MSG_NOSIGNAL)
-	if errno == unix.EAGAIN {
-		size = 0
-	} else if errno != 0 {
-		size, err = len(output), os.NewSyscallError("write", errno)
-	}
-	d.output.discardBytes(size)
-	d.unsentSize.Store(int64(len(output) - size))
-	return size < len(output), err
+	d.unsentSize.Store(int64(d.sendingSize + len(d.output.getBytes())))
+	return hasSent, err
 }
 
+// sendQueues requires sendMutex and mutex. It releases mutex during each system call.
+func (d *descriptor) sendQueues() error {
+	for {
+		if d.sendingSize == 0 {
+			d.sending, d.output = d.output, byteQueue{}
+		}
+		data := d.sending.getBytes()
+		if d.sendingSize = len(data); len(data) == 0 {
+			return nil
+		}
+		d.mutex.Unlock()
+		size, errno := transferBytes(unix.SYS_SENDTO, d.fd, data, unix.MSG_NOSIGNAL)
+		d.mutex.Lock()
+		if errno == unix.EAGAIN {
+			return nil
+		} else if errno != 0 {
+			d.discardOutput()
+			return os.NewSyscallError("write", errno)
+		}
+		d.sending.discardBytes(size)
+		if d.sendingSize -= size; d.sendingSize > 0 {
+			return nil
+		}
+	}
+}
+
+func (d *descriptor) discardOutput() { d.sending, d.output, d.sendingSize = byteQueue{}, byteQueue{}, 0 }
+
 func (d *descriptor) closeDescriptor() error {
-	_, _ = d.flushOutput()
+	d.sendMutex.Lock()
+	defer d.sendMutex.Unlock()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	_ = d.sendQueues()
 	d.closeMutex.Lock()
 	defer d.closeMutex.Unlock()
 	fd := d.fd
-	d.fd, d.output = -1, byteQueue{}
+	d.fd = -1
+	d.discardOutput()
 	return unix.Close(fd)
 }
 
@@ -156,9 +186,9 @@ func (d *pollDriver) write(data []byte) {
 
 // sendOutput notifies the socket when it becomes blocked, and when that ends.
 func (d *pollDriver) sendOutput() {
-	if isBlocked, err := d.flushOutput(); err != nil {
+	if hasSent, err := d.flushOutput(); err != nil {
 		d.socket.closeWithCause(err)
-	} else if isBlocked != d.isBlocked.Load() {
+	} else if hasSent && (d.getUnsentSize() > 0) != d.isBlocked.Load() {
 		d.socket.Notify()
 	}
 }

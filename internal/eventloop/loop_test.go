@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"runtime"
+	"sync"
 	"testing"
 	"time"
 
@@ -131,6 +132,35 @@ func TestSocket_EchoesMoreThanTheKernelBuffersAndBoundsItsInput(t *testing.T) {
 		require.ErrorIs(t, <-f.handler.closed, io.EOF)
 		require.LessOrEqual(t, f.handler.maxInputSize, 3*ReadSize)
 	})
+}
+
+// The client reads only afterwards in the second case, so the writers also meet a full socket.
+func TestSocket_SendsEachOfConcurrentWritesWholeAndInOrder(t *testing.T) {
+	const writerCount, recordCount = 4, 2000
+	for _, readsLate := range []bool{false, true} {
+		runWithEachDriver(t, nil, func(t *testing.T, f *fixture) {
+			var writers sync.WaitGroup
+			for writer := range byte(writerCount) {
+				writers.Go(func() {
+					for number := range recordCount {
+						f.handler.socket.Write(bytes.Repeat([]byte{writer, byte(number)}, recordSize/2))
+					}
+				})
+			}
+			if readsLate {
+				writers.Wait()
+			}
+			var nextNumbers [writerCount]byte
+			record := make([]byte, recordSize)
+			for range writerCount * recordCount {
+				_, err := io.ReadFull(f.client, record)
+				require.NoError(t, err)
+				require.Equal(t, bytes.Repeat([]byte{record[0], nextNumbers[record[0]]}, recordSize/2), record)
+				nextNumbers[record[0]]++
+			}
+			writers.Wait()
+		})
+	}
 }
 
 // TLS has then read the rest from the descriptor, so no event announces it.

@@ -77,14 +77,16 @@ func (q *responseQueue) addResponse(batch *requestBatch, response *onelogv1.Resp
 		q.connection.memory.Requests.Release(messageBytes + smallResponseCharge)
 		return
 	}
-	defer q.mutex.Unlock()
 	if charge := request.GetResultCharge(resultSize); charge > 0 {
 		q.connection.memory.Results.Charge(charge)
 	}
 	q.queued.responses = append(q.queued.responses, response)
 	q.queued.size += estimateSize(response, resultSize)
 	q.queued.messageBytes += messageBytes
-	if q.trigger.Update(len(q.queued.responses), q.pendingCount) || resultSize > urgentResultSize {
+	mustFire := q.trigger.Update(len(q.queued.responses), q.pendingCount) || resultSize > urgentResultSize
+	q.mutex.Unlock()
+	// The sender takes the mutex as soon as it wakes.
+	if mustFire {
 		q.trigger.Fire()
 	}
 }
