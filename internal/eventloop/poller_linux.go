@@ -66,10 +66,7 @@ func (p *poller) waitForEvents(timeout time.Duration) int {
 	if count, hasWaited := p.idle.waitForEvents(p.events[:], timeout); hasWaited {
 		return count
 	}
-	if now.After(p.yieldTime) {
-		p.yieldTime = now.Add(yieldInterval)
-		runtime.Gosched()
-	}
+	defer p.yieldIfDue()
 	if timeout <= 0 {
 		return takeEvents(uintptr(p.epollFD), p.events[:])
 	}
@@ -78,6 +75,15 @@ func (p *poller) waitForEvents(timeout time.Duration) int {
 		panic(fmt.Sprintf("epoll_wait on descriptor %d: %v", p.epollFD, err))
 	}
 	return max(count, 0)
+}
+
+// yieldIfDue follows a wait. Before it, a goroutine that the cycle has woken would get the thread, and
+// the loop would wait for another. See journal/runnable-loops.md.
+func (p *poller) yieldIfDue() {
+	if now := time.Now(); now.After(p.yieldTime) {
+		p.yieldTime = now.Add(yieldInterval)
+		runtime.Gosched()
+	}
 }
 
 func (p *poller) dispatchEvents(count int) {

@@ -10,6 +10,10 @@ import (
 // each step of a commit would wait for up to 20 ms of a flush. See journal/credits.md.
 const minProcessorCount = 2
 
+// minSpareCount covers the flushes, compactions and table reads of a small machine. A thread of low priority keeps its
+// processor while it waits for a core, and without an idle one the runtime takes those of the waiting loops. See journal/runnable-loops.md.
+const minSpareCount = 12
+
 // coreCount is 0 until SetCoreCount.
 var coreCount atomic.Int64
 
@@ -30,7 +34,7 @@ func SetCoreCount(count int) {
 // Below machineCoreCount it is GOMAXPROCS that enforces the limit. See journal/spare-processors.md.
 func computeProcessorCount(count, machineCoreCount int) int {
 	if count == machineCoreCount {
-		count += count / 2
+		count += max(count/2, minSpareCount)
 	}
 	return max(count, minProcessorCount)
 }

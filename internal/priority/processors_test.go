@@ -8,7 +8,7 @@ import (
 )
 
 func TestComputeProcessorCount_AddsProcessorsOnlyIfTheMachineIsTheLimit(t *testing.T) {
-	for _, example := range []struct{ coreCount, machineCoreCount, expectedCount int }{{1, 1, 2}, {1, 16, 2}, {8, 16, 8}, {16, 16, 24}, {8, 2, 8}} {
+	for _, example := range []struct{ coreCount, machineCoreCount, expectedCount int }{{1, 1, 13}, {1, 16, 2}, {8, 16, 8}, {4, 4, 16}, {32, 32, 48}, {8, 2, 8}} {
 		require.Equal(t, example.expectedCount, computeProcessorCount(example.coreCount, example.machineCoreCount), "%+v", example)
 	}
 }
