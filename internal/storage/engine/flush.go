@@ -230,7 +230,12 @@ func (e *Engine) countRecords(staged *StagedFlush, cursor memtable.Cursor, shard
 			}
 		case !isLive:
 			histogram.expiredBytes += uint64(len(key))
-			tombstones.addTombstone(key, value)
+			if cursor.IsShortLived() {
+				// Few of these keys are in the tables, and each lookup would read all levels.
+				tombstones.expired.addKey(key)
+			} else {
+				tombstones.addTombstone(key, value)
+			}
 		case expiresAt != 0:
 			if encoded := staged.router.makeStub(key, value); encoded != nil {
 				value = encoded

@@ -66,6 +66,13 @@ func (c *Cursor) GetEntry() (key, value []byte) {
 	return getKey(entry), getValue(entry)
 }
 
+// IsShortLived reports whether the current entry is a tombstone that has replaced a value of this table.
+// It can be false for a value of a few bytes, and is if a Snapshot has separated the two.
+func (c *Cursor) IsShortLived() bool {
+	entry := c.chunks.getEntry(c.references[0])
+	return len(getValue(entry)) == 0 && getCapacity(entry) >= alignment
+}
+
 // Advance moves to the next key. GetCount must be positive.
 func (c *Cursor) Advance() {
 	c.references = c.references[1:]

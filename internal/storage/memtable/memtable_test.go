@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -185,5 +186,22 @@ func BenchmarkSnapshot(b *testing.B) {
 			table.Put(keys[index%20_000*10+offset], value)
 		}
 		cursors = table.TakeSnapshot().AppendCursors(cursors[:0], keys[rand.N(len(keys))], maxKey)
+	}
+}
+
+func TestCursor_ReportsOnlyATombstoneOverItsOwnValueAsShortLived(t *testing.T) {
+	for keySize := 1; keySize <= alignment; keySize++ {
+		table, suffix := New(), strings.Repeat("x", keySize-1)
+		table.Put([]byte("a"+suffix), nil)
+		for _, key := range []string{"b", "c"} {
+			table.Put([]byte(key+suffix), make([]byte, 20))
+		}
+		table.Put([]byte("b"+suffix), nil)
+		table.Put([]byte("c"+suffix), make([]byte, 1))
+		var actual []bool
+		for cursor := table.NewCursor(nil, maxKey); cursor.GetCount() > 0; cursor.Advance() {
+			actual = append(actual, cursor.IsShortLived())
+		}
+		require.Equal(t, []bool{false, true, false}, actual, "key size %d", keySize)
 	}
 }
