@@ -117,7 +117,9 @@ func (d *descriptor) sendQueues() error {
 	}
 }
 
-func (d *descriptor) discardOutput() { d.sending, d.output, d.sendingSize = byteQueue{}, byteQueue{}, 0 }
+func (d *descriptor) discardOutput() {
+	d.sending, d.output, d.sendingSize = byteQueue{}, byteQueue{}, 0
+}
 
 func (d *descriptor) closeDescriptor() error {
 	d.sendMutex.Lock()
