@@ -171,6 +171,12 @@ var feedAlterations = []alteration{
 		}
 		return batches
 	})},
+	{ruleFeedIdentity, alterFeed(func(batches []*onelogv1.ChangeBatch) []*onelogv1.ChangeBatch {
+		index := findBatchWithChanges(batches)
+		batches[index] = batches[index].CloneVT()
+		batches[index].ChangeSets[0].IdempotencyKey = []byte("payment-0")
+		return batches
+	})},
 	{ruleReturnedBalance, func(r *runRecord) func() {
 		last := *findLast(r.payments.payments[:500], func(p *payment) bool {
 			return p.response.Outcome == request.Applied && p.response.Results[0].Counter != 0

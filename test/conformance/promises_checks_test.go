@@ -41,6 +41,7 @@ const (
 	ruleOtherShardsProgress     = "10: a shard with a majority writes"
 	ruleFeedOrder               = "11: changes are in order, and none repeats"
 	ruleFeedComplete            = "11: the feed ends in the final state"
+	ruleFeedIdentity            = "11: a change has its request's idempotency key"
 	ruleNoLaterWrite            = "12: a restore point has no later write"
 )
 
@@ -262,6 +263,9 @@ func checkFeeds(record *runRecord, r *report) {
 				for _, change := range set.Changes {
 					ledger.setRecord(string(change.Key), string(change.Value))
 					balances[fmt.Sprintf("%s %d", change.Key, change.Version)] = string(change.Value)
+					if id, isKeyed := strings.CutPrefix(string(set.IdempotencyKey), "payment-"); isKeyed && strings.Contains(string(change.Key), "/entries/") {
+						r.check(ruleFeedIdentity, strings.HasPrefix(string(change.Value), id+" "), "%s: %v", feed.name, set)
+					}
 				}
 			}
 			if batch.Cut != nil {

@@ -74,11 +74,10 @@ func runTool(t *testing.T, name string, arguments ...string) {
 func getClientPort(nodeID uint32) uint32 { return promiseBasePort + 3*(nodeID-1) }
 
 func startFaultyCluster(t *testing.T, random *rand.Rand) *faultyCluster {
-	for _, kind := range []string{"net", "mnt"} {
-		own, _ := os.Readlink("/proc/self/ns/" + kind)
-		parent, err := os.Readlink(fmt.Sprintf("/proc/%d/ns/%s", os.Getppid(), kind))
-		require.True(t, err == nil && own != parent, "%s is set, but the process shares its %s namespace: %v", namespaceVariable, kind, err)
-	}
+	require.Equal(t, 1, os.Getpid(), "%s is set outside the test's namespaces", namespaceVariable)
+	require.NotContains(t, os.Getenv(namespaceVariable), listNamespaces(t)[0])
+	require.NotContains(t, os.Getenv(namespaceVariable), listNamespaces(t)[1])
+	runTool(t, "mount", "-t", "proc", "proc", "/proc")
 	c := &faultyCluster{t: t, random: random, markerPaths: map[uint32]string{}}
 	runTool(t, "ip", "link", "set", "lo", "up")
 	runTool(t, "mount", "-t", "tmpfs", "markers", "/dev/shm")

@@ -3,14 +3,15 @@
 package conformance_test
 
 import (
-	"bufio"
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -140,12 +141,14 @@ func (k *copier) restoreCluster(load *paymentLoad, point storedState, until stri
 	restored.RequireSuccess("restore", k.archivePath, "--until", until, "--replicas=3", fmt.Sprint("--shards=", 2*promiseShardCount))
 	restored.WaitHealthy()
 	first := exportState(t, restored, "the restored cluster", time.Time{}, "--prefix", paymentPrefix)
-	require.True(t, assert.ObjectsAreEqual(point.records, first.records), "the restored cluster differs from the export of its restore point")
+	assert.True(t, assert.ObjectsAreEqual(point.records, first.records), "the restored cluster differs from the export of its restore point")
 	store, ledger, repeatCount := restored.NewClient(), point.loadLedger(load.payments), 0
 	for _, p := range slices.Backward(load.payments) {
 		if ledger.entryCounts[p.id] != 0 && p.message.Idempotency != nil && repeatCount < 200 {
 			response := store.Do(devtest.NewContext(t), p.message.CloneVT())
-			require.True(t, response.Outcome == request.Applied && response.IsReplayed, "the repeat of %v after the restore returned %v", p.message, response)
+			if !assert.True(t, response.Outcome == request.Applied && response.IsReplayed, "the repeat of %v after the restore returned %v", p.message, response) {
+				break
+			}
 			repeatCount++
 		}
 	}
@@ -173,16 +176,31 @@ type recordedFeed struct {
 
 func startFeeds(t *testing.T, c *faultyCluster, suffix string) []*recordedFeed {
 	startTime := time.Now()
-	feeds := []*recordedFeed{{&consumer{}, "http " + suffix, startTime}}
-	var reader sync.WaitGroup
-	t.Cleanup(reader.Wait)
-	reader.Go(func() { newHTTPNodes(c).readChanges(t.Context(), feeds[0].consumer) })
-	var libraryFeeds []*recordedFeed
+	overHTTP, ofCommand := &consumer{}, &consumer{}
+	feeds := []*recordedFeed{{overHTTP, "http " + suffix, startTime}, {ofCommand, "command " + suffix, startTime}}
+	command := exec.CommandContext(t.Context(), devtest.BuildBinary(t), "feed", "--from-snapshot", "--print-cursors", "--prefix", paymentPrefix,
+		"--endpoints", strings.Join(c.Endpoints, ","), fmt.Sprint("--cluster-id=", c.GetShape().ClusterID))
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	var diagnostics strings.Builder
+	command.Stderr = &diagnostics
+	require.NoError(t, command.Start())
+	var readers sync.WaitGroup
+	t.Cleanup(readers.Wait)
+	readers.Go(func() { newHTTPNodes(c).readChanges(t.Context(), overHTTP) })
+	readers.Go(func() {
+		decodeFeedLines(output, ofCommand.addBatch)
+		failure := &onelogv1.FeedFailure{Message: fmt.Sprint(command.Wait(), ": ", &diagnostics)}
+		if strings.Contains(failure.Message, "cursor expired") {
+			failure.Code = "cursor_expired"
+		}
+		ofCommand.addBatch(&onelogv1.ChangeBatch{Failure: failure})
+	})
 	for _, current := range libraries {
 		started := current.startConsumer(t, newTarget(c.Cluster.Cluster), &onelogv1.ChangesRequest{Prefix: []byte(paymentPrefix), FromSnapshot: true})
-		libraryFeeds = append(libraryFeeds, &recordedFeed{started, current.name + " " + suffix, startTime})
+		feeds = append(feeds, &recordedFeed{started, current.name + " " + suffix, startTime})
 	}
-	return slices.Concat(feeds, libraryFeeds)
+	return feeds
 }
 
 // finishFeeds writes endKey, and keeps each feed's batches up to the next cut or to its failure.
@@ -208,11 +226,11 @@ func finishFeeds(t *testing.T, c *faultyCluster, feeds []*recordedFeed) {
 
 // feedLine has the fields of all lines of the HTTP feed.
 type feedLine struct {
-	Shard    uint32 `json:"shard,string"`
-	Index    uint64 `json:"index,string"`
-	Time     string
-	Snapshot bool
-	Changes  []struct {
+	Shard          uint32 `json:"shard,string"`
+	Index          uint64 `json:"index,string"`
+	IdempotencyKey string `json:"idempotency_key"`
+	Snapshot       bool
+	Changes        []struct {
 		Type, Key, Value string
 		Delta            int64  `json:"delta,string"`
 		Version          uint64 `json:"version,string"`
@@ -252,20 +270,30 @@ func readFeedLines(ctx context.Context, node devtest.HTTPClient, query url.Value
 		return cursor, ""
 	}
 	defer response.Body.Close()
-	for batch, decoder := new(onelogv1.ChangeBatch), json.NewDecoder(bufio.NewReader(response.Body)); ; silence.Reset(silenceTimeout) {
+	code = decodeFeedLines(response.Body, func(batch *onelogv1.ChangeBatch) {
+		cursor = batch.Cursor
+		silence.Reset(silenceTimeout)
+		to.addBatch(batch)
+	})
+	return cursor, code
+}
+
+// decodeFeedLines returns the code of the line that has ended the feed, or "".
+func decodeFeedLines(lines io.Reader, handleBatch func(*onelogv1.ChangeBatch)) (code string) {
+	for batch, decoder := new(onelogv1.ChangeBatch), json.NewDecoder(lines); ; {
 		var line feedLine
 		if decoder.Decode(&line) != nil || line.Code+line.Error.Code != "" {
-			return cursor, line.Code + line.Error.Code
+			return line.Code + line.Error.Code
 		}
 		if line.Cursor != "" {
-			if cursor = line.Cursor; line.Cut != nil {
+			if batch.Cursor = line.Cursor; line.Cut != nil {
 				batch.Cut = &onelogv1.Cut{}
 			}
-			to.addBatch(batch)
+			handleBatch(batch)
 			batch = new(onelogv1.ChangeBatch)
 			continue
 		}
-		set := &onelogv1.ChangeSet{Shard: line.Shard, Index: line.Index, TimeMs: parseExpiry(line.Time), IsSnapshot: line.Snapshot}
+		set := &onelogv1.ChangeSet{Shard: line.Shard, Index: line.Index, IdempotencyKey: []byte(line.IdempotencyKey), IsSnapshot: line.Snapshot}
 		for _, change := range line.Changes {
 			set.Changes = append(set.Changes, &onelogv1.Change{
 				Type: onelogv1.Change_Type(onelogv1.Change_Type_value["TYPE_"+strings.ToUpper(change.Type)]),

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
+
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/testkit/history"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -89,7 +91,7 @@ func (l *paymentLoad) sendPayment(p *payment, hasKey bool) {
 	if p.startTime = time.Now(); hasKey {
 		p.message.Idempotency = &onelogv1.Idempotency{Key: fmt.Append(nil, "payment-", p.id)}
 	}
-	for attempt := 0; l.t.Context().Err() == nil && time.Since(p.startTime) < 2*recoveryTimeout; attempt++ {
+	for attempt := 0; attempt == 0 || !l.t.Failed() && time.Since(p.startTime) < 2*recoveryTimeout; attempt++ {
 		ctx, cancel := context.WithTimeout(l.t.Context(), 10*time.Millisecond<<rand.IntN(9))
 		p.response, p.endTime = l.clients[rand.IntN(len(l.clients))].Do(ctx, p.message), time.Now()
 		cancel()
@@ -101,7 +103,7 @@ func (l *paymentLoad) sendPayment(p *payment, hasKey bool) {
 			return
 		}
 	}
-	l.t.Errorf("payment %v has no definite outcome: %v", p.message, p.response)
+	assert.True(l.t, l.t.Failed(), "payment %v has no definite outcome: %v", p.message, p.response)
 }
 
 func (l *paymentLoad) run(ctx context.Context) {

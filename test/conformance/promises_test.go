@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -24,7 +25,7 @@ import (
 	"github.com/dorellpay/onelog/internal/testkit/history"
 )
 
-// namespaceVariable is set in the process that has its own network and mount namespace.
+// namespaceVariable is set in the process that has its own network, mount and PID namespace, to the namespaces of its parent.
 const namespaceVariable = "PROMISES_IN_NAMESPACE"
 
 var (
@@ -91,10 +92,20 @@ func runInNamespaces(t *testing.T) {
 		require.NoError(t, os.Symlink(binary, filepath.Join(binaryDirectory, filepath.Base(binary))))
 	}
 	child := exec.CommandContext(t.Context(), os.Args[0], append(os.Args[1:], "-test.run=^TestPromises$", "-test.v")...)
-	child.Env = append(os.Environ(), namespaceVariable+"=1", "CLIENTS_INSTALL_DIRECTORY="+installDirectory, "DEVTEST_BINARY_DIRECTORY="+binaryDirectory)
-	child.SysProcAttr = &syscall.SysProcAttr{Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
+	child.Env = append(os.Environ(), namespaceVariable+"="+strings.Join(listNamespaces(t), " "), "CLIENTS_INSTALL_DIRECTORY="+installDirectory, "DEVTEST_BINARY_DIRECTORY="+binaryDirectory)
+	// The end of the child ends all processes of its PID namespace, also after a panic.
+	child.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWPID, Unshareflags: syscall.CLONE_NEWNET | syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}
 	child.Stdout, child.Stderr = os.Stdout, os.Stderr
 	require.NoError(t, child.Run())
+}
+
+func listNamespaces(t *testing.T) (names []string) {
+	for _, kind := range []string{"net", "mnt"} {
+		name, err := os.Readlink("/proc/self/ns/" + kind)
+		require.NoError(t, err)
+		names = append(names, name)
+	}
+	return names
 }
 
 func recordRun(t *testing.T, c *faultyCluster) *runRecord {
