@@ -23,6 +23,8 @@ const (
 	// feedSilenceTimeout bounds the wait for a batch. A node sends one every second, and the first within 8 s.
 	feedSilenceTimeout, firstBatchTimeout = 5 * time.Second, 10 * time.Second
 	minFeedBackoff, maxFeedBackoff        = 20 * time.Millisecond, 2 * time.Second
+	// maxQueuedBatchCount batches are decoded while the caller handles an earlier one.
+	maxQueuedBatchCount = 4
 )
 
 var (
@@ -98,8 +100,7 @@ func (c *Client) readNodeChanges(ctx context.Context, address string, request *o
 	defer connection.Close()
 	ctx, cancel := context.WithCancelCause(metadata.AppendToOutgoingContext(ctx, rpc.ClusterIDHeader, strconv.FormatUint(c.finder.ClusterID, 10)))
 	defer cancel(nil)
-	// The next batch is decoded while handle runs.
-	batches := make(chan *onelogv1.ChangeBatch)
+	batches := make(chan *onelogv1.ChangeBatch, maxQueuedBatchCount)
 	var receiveErr error
 	go func() {
 		defer close(batches)

@@ -105,20 +105,9 @@ func Serve(ctx context.Context, client *cluster.Client, consumer Consumer) error
 	if !cluster.SupportsCuts(topology) {
 		return newFailure(CodeUnavailable, "the cluster has format version %d, and the feed needs 5: finish the upgrade", format.GetVersion(topology))
 	}
-	// A batch is encoded and sent while the next one is built.
-	var sending errgroup.Group
-	defer func() { _ = sending.Wait() }()
-	send := consumer.Send
-	consumer.Send = func(batch *onelogv1.ChangeBatch) error {
-		err := sending.Wait()
-		if err == nil {
-			sending.Go(func() error {
-				defer ReleaseBatch(batch)
-				return send(batch)
-			})
-		}
-		return err
-	}
+	output := startSender(consumer.Send)
+	defer output.close()
+	consumer.Send = output.queueBatch
 	s, err := newStream(consumer, topology.ClusterId, uint32(len(topology.Shards)-1))
 	if err != nil {
 		return err
