@@ -28,6 +28,7 @@ type feedCommand struct {
 	options    client.FeedOptions
 	cursorPath string
 	timeout    time.Duration
+	endsAtCut  bool
 	output     feedOutput
 
 	archivePath, sourcePath string
@@ -57,7 +58,7 @@ With --source, the changes are those of an archive, from the cursor or --since o
 	set.Uint32Var(&f.options.ConsumerCount, "consumer-count", 1, "the `number` of consumers that share the shards")
 	set.Uint32Var(&f.options.ConsumerIndex, "consumer-index", 0, "the `index` of this consumer among them, from 0")
 	set.BoolVar(&f.output.printsCursors, "print-cursors", false, `print a line with a "cursor" after each batch, for a reader that stores it with the changes`)
-	set.BoolVar(&f.output.endsAtCut, "until-cut", false, "exit after the first cut")
+	set.BoolVar(&f.endsAtCut, "until-cut", false, "exit after the first cut; with --archive, the first that is not from the archive")
 	set.DurationVar(&f.timeout, "timeout", time.Minute, "how long to try while no node serves the feed")
 	set.StringVar(&f.archivePath, "archive", "", "read from this archive what the nodes no longer have")
 	set.StringVar(&f.sourcePath, "source", "", "read only from this archive, and exit at its end")
@@ -103,7 +104,7 @@ func (f *feedCommand) runFeed() (err error) {
 		defer func() { err = errors.Join(err, f.output.closeCursorFile()) }()
 	}
 	err = f.readChanges(f.Context())
-	isEndless := !f.output.endsAtCut && f.sourcePath == ""
+	isEndless := !f.endsAtCut && f.sourcePath == ""
 	if errors.Is(err, errCutReached) || isEndless && errors.Is(err, context.Canceled) && f.Context().Err() != nil {
 		return nil
 	}
@@ -144,6 +145,8 @@ func (f *feedCommand) readChanges(ctx context.Context) error {
 
 // readArchive continues after the output's cursor.
 func (f *feedCommand) readArchive(ctx context.Context, source backup.Directory) error {
+	// A consumer that is behind would otherwise advance by one restore point per run.
+	f.output.endsAtCut = f.endsAtCut && f.sourcePath != ""
 	consumer := feed.Consumer{Send: f.output.printBatch, Request: &onelogv1.ChangesRequest{
 		Prefix: []byte(f.options.Prefix), Cursor: f.output.cursor, ConsumerIndex: f.options.ConsumerIndex, ConsumerCount: f.options.ConsumerCount,
 	}}
@@ -169,7 +172,7 @@ func (f *feedCommand) readCluster(ctx context.Context) error {
 	defer cancel(nil)
 	options, limiter := f.options, rate.Sometimes{Interval: retryNoticeInterval}
 	var failureTime time.Time
-	options.Cursor = f.output.cursor
+	options.Cursor, f.output.endsAtCut = f.output.cursor, f.endsAtCut
 	options.OnRetry = func(err error) {
 		failureTime = cmp.Or(failureTime, time.Now())
 		if time.Since(failureTime) >= f.timeout {

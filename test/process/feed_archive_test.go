@@ -65,11 +65,7 @@ func TestFeed_ContinuesFromTheArchiveWhatTheNodesHaveTruncated(t *testing.T) {
 	}
 
 	c.RequireFailure("cursor expired", "feed", "--cursor-file", cursorPath, "--until-cut")
-	var output string
-	devtest.WaitUntil(t, "the consumer has caught up", func() bool {
-		output += c.RequireSuccess("feed", "--cursor-file", cursorPath, "--until-cut", "--prefix", "counter", "--archive", archivePath)
-		return len(listCounterValues(output)) >= len(expected)
-	})
+	output := c.RequireSuccess("feed", "--cursor-file", cursorPath, "--until-cut", "--prefix", "counter", "--archive", archivePath)
 	require.Equal(t, expected, listCounterValues(output))
 	c.RequireSuccess("incr", "counter", "100")
 	require.Equal(t, []string{"108"}, listCounterValues(c.RequireSuccess("feed", "--cursor-file", cursorPath, "--until-cut")))
