@@ -13,11 +13,11 @@ import (
 )
 
 const (
-	// filterBytesPerKey gives 0.2% false positives, and 3% once the keys have tripled.
-	filterBytesPerKey = 3
+	// maxFilterBitsPerKey gives 0.2% false positives, and 3% once the keys have tripled. minFilterBitsPerKey gives 1%.
+	minFilterBitsPerKey, maxFilterBitsPerKey = 12, 24
 	// scanBytesPerMiss is the table size whose scan costs as much CPU as one
-	// lookup of an absent key.
-	scanBytesPerMiss = 8 << 10
+	// lookup of an absent key, on a node whose tables exceed the CPU's caches (journal/cold-leaders.md).
+	scanBytesPerMiss = 32 << 10
 	// missMemoryLength makes a shard count as having misses from about one in so many lookups on.
 	missMemoryLength = 16
 	// filterCacheDivisor gives the key filters their share of Options.CacheSize.
@@ -176,15 +176,19 @@ func (e *Engine) buildFilter(shard *shard) error {
 	shard.flushedHashes = []uint64{}
 	shard.unlock()
 
-	freeBytes := int(e.options.CacheSize/filterCacheDivisor) - e.getFilterBytes() + shard.filter.Load().getSize()
+	budgetBits := 8 * int(e.options.CacheSize/filterCacheDivisor)
+	freeBits := budgetBits - 8*(e.getFilterBytes()-shard.filter.Load().getSize())
 	var hashes []uint64
 	iterator := pinned.iterator
-	for iterator.First(); iterator.Valid() && len(hashes)*filterBytesPerKey < freeBytes && e.ctx.Err() == nil; iterator.Next() {
+	for iterator.First(); iterator.Valid() && len(hashes)*minFilterBitsPerKey < freeBits && e.ctx.Err() == nil; iterator.Next() {
 		hashes = append(hashes, maphash.Bytes(e.hashSeed, iterator.Key()))
 	}
 	var filter *keyFilter
 	if !iterator.Valid() && iterator.Error() == nil {
-		filter = &keyFilter{words: make([]atomic.Uint64, len(hashes)*filterBytesPerKey/8+1), generation: pinned.generation}
+		// One node normally leads all of its shards, so each filter stays within an equal share if it can.
+		shareBits := max(budgetBits/len(e.listShards()), len(hashes)*minFilterBitsPerKey)
+		bitCount := max(min(len(hashes)*maxFilterBitsPerKey, shareBits, freeBits), 0)
+		filter = &keyFilter{words: make([]atomic.Uint64, bitCount/64+1), generation: pinned.generation}
 		for _, hash := range hashes {
 			filter.addHash(hash)
 		}

@@ -98,7 +98,7 @@ func TestMayContain_AcceptsKeysThatArriveDuringScan(t *testing.T) {
 func TestMayContain_KeepsFiltersWithinBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		options := makeOptions(simdisk.New(1), &callbackLog{})
-		options.CacheSize = 999 * filterBytesPerKey * filterCacheDivisor
+		options.CacheSize = 999 * minFilterBitsPerKey / 8 * filterCacheDivisor
 		engine, err := Open(options)
 		require.NoError(t, err)
 		defer engine.Close()
@@ -107,6 +107,25 @@ func TestMayContain_KeepsFiltersWithinBudget(t *testing.T) {
 		require.Zero(t, engine.GetStats().FilterBytes)
 		require.Equal(t, 1000, countPossibleKeys(engine, 0, 1000))
 	})
+}
+
+func TestMayContain_ShrinksFiltersSoThatEveryShardHasOne(t *testing.T) {
+	const keyCount, bytesPerShard = 1000, 1600
+	options := makeOptions(simdisk.New(1), &callbackLog{})
+	options.CacheSize = int64(len(testSpans)) * bytesPerShard * filterCacheDivisor
+	engine, err := Open(options)
+	require.NoError(t, err)
+	defer engine.Close()
+	for _, span := range testSpans {
+		require.NoError(t, flushRecords(engine, span, makeRecords(span, 0, keyCount, 0), shardModel{index: 1}))
+	}
+	for _, span := range testSpans {
+		owner := engine.findShard(span.Start)
+		require.NoError(t, engine.buildFilter(owner))
+		require.InDelta(t, bytesPerShard, owner.filter.Load().getSize(), 32, "shard %d", span.Shard)
+	}
+	require.Equal(t, keyCount, countPossibleKeys(engine, 0, keyCount))
+	require.Less(t, countPossibleKeys(engine, 60_000, 10_000), 200)
 }
 
 func TestReader_UsesTheBloomFiltersOfTheLastLevelAfterTheFirstMiss(t *testing.T) {
