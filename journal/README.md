@@ -38,6 +38,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | damage | [Damaged replicas](damaged-replicas.md) | current |
 | damage | [An I/O error is no evidence of corruption](io-errors.md) | current |
 | docs | [A manual by task, with checked links and commands](manual-structure.md) | current |
+| fleet | [Leaders with 222 million keys per node](cold-leaders.md) | current |
 | fleet | [Control plane: polling cost and scale](control-plane-scale.md) | current |
 | fleet | [Leader placement](leader-placement.md) | current |
 | fleet | [Moves that raise the quorum, depend on one zone, or never end](moves.md) | current |

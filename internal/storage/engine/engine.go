@@ -81,6 +81,7 @@ type Engine struct {
 	// calls counts the calls and goroutines that use db.
 	calls          sync.WaitGroup
 	ingestLock     chan struct{}
+	removals       *removalTracker
 	stagingCount   atomic.Uint64
 	corruptionOnce sync.Once
 	// These are the last arguments of SetShortOfSpace and SetOutOfSpace.
@@ -178,7 +179,8 @@ func newEngine(options Options) *Engine {
 		e.registerShard(span)
 	}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
-	e.fs = &guardedFS{FS: options.FS, ctx: e.ctx, cancel: e.cancel, pauseCompaction: e.pauseMaintenance, pauseRemoval: e.pauseRemoval}
+	e.removals = &removalTracker{FS: options.FS}
+	e.fs = &guardedFS{FS: e.removals, ctx: e.ctx, cancel: e.cancel, pauseCompaction: e.pauseMaintenance, pauseRemoval: e.pauseRemoval}
 	e.fs.descriptors = newDescriptorCache(options.MaxOpenTableCount)
 	e.fs.pool.inodes = map[string]*tableInode{}
 	e.pebbleOptions = e.makePebbleOptions()

@@ -47,7 +47,10 @@ func (e *Engine) purgeMainKeys(ctx context.Context, owner *shard) error {
 		case owner.histogram == nil:
 			err = errUnknownTime
 		case isFirst:
-			owner.startRewrite()
+			// An installation may have failed to remove these tables.
+			if err = e.options.FS.RemoveAll(e.getSalvagePath(owner.span.Shard)); err == nil {
+				owner.startRewrite()
+			}
 		case owner.rewrite != nil:
 			err = e.rewriteChunk(owner)
 		}
@@ -81,6 +84,10 @@ func (e *Engine) purgeRuns(ctx context.Context, owner *shard) error {
 func (e *Engine) waitForObsoleteFiles(ctx context.Context, owner *shard) error {
 	var awaited []string
 	for isFirst := true; ; isFirst = false {
+		err := e.removals.repeatRemovals()
+		if err != nil {
+			return err
+		}
 		names, err := e.options.FS.List(e.options.Directory)
 		if err != nil {
 			return err

@@ -5,13 +5,16 @@ import (
 	"encoding/binary"
 	"maps"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 )
 
 func TestPurge_RemovesAResultFromBeforeTheUpgradeThatARunHides(t *testing.T) {
@@ -68,5 +71,28 @@ func TestRewrite_KeepsNoOldVersionAfterACompactionBetweenItsChunks(t *testing.T)
 		require.Empty(t, f.findInFiles(oldVersion))
 		f.restartEngine()
 		f.requireModel()
+	})
+}
+
+func TestPurge_RemovesTheFilesWhoseRemovalHasFailed(t *testing.T) {
+	configure := func(options *Options) { options.Tuning.Compression = sstable.NoCompression }
+	testWithRuns(t, configure, func(t *testing.T, f *runFixture) {
+		key, record := string(makeKey(f.span, 0)), string(makeRecord(1, 0, 40))
+		f.device.SetHook(func(operation simdisk.Operation) error {
+			if operation.Kind == simdisk.KindRemove && isTable(operation.Path) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		f.flushRecords(map[string]string{key: record}, 1)
+		f.flushRecords(map[string]string{key: ""}, 1)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		require.ErrorIs(t, f.engine.Purge(ctx, f.span), syscall.EIO)
+		require.NotEmpty(t, f.findInFiles(record))
+
+		f.device.SetHook(nil)
+		require.NoError(t, f.engine.Purge(ctx, f.span))
+		require.Empty(t, f.findInFiles(record))
 	})
 }

@@ -21,6 +21,8 @@ import (
 const (
 	// The keys of erasedBatchCount transactions take several steps of an erasure.
 	erasedBatchCount, erasedBatchSize, erasedKeySize = 6, 5, 900
+	// erasedValue repeats nothing of itself, so a compressed block has its first occurrence as a literal.
+	erasedValue = "Zq7#Kw3!Vj9%Xb5&"
 )
 
 // erasedCustomer fills one partition after the other, and erases each while it reads the first and the last record.
@@ -39,7 +41,7 @@ func (c *erasedCustomer) runErasure() {
 	for batch := range erasedBatchCount {
 		var puts []*onelogv1.Operation
 		for index := range erasedBatchSize {
-			puts = append(puts, &onelogv1.Operation{Type: request.Put, Key: c.getKey(batch*erasedBatchSize + index), Value: []byte("secret")})
+			puts = append(puts, &onelogv1.Operation{Type: request.Put, Key: c.getKey(batch*erasedBatchSize + index), Value: []byte(erasedValue)})
 		}
 		c.sendUntilDefinite(fmt.Sprint("fill", batch), puts...)
 	}
@@ -49,6 +51,11 @@ func (c *erasedCustomer) runErasure() {
 	hold := &onelogv1.Operation{Type: request.Put, Key: []byte(c.tag + "/hold"), TtlMs: 1 + c.random.Uint64N(30)}
 	_ = request.SetOnExpiry(hold, []*onelogv1.Operation{counter})
 	c.sendUntilDefinite("read", first, counter, hold)
+	// The result of this write keeps the value in any shard.
+	foreignRead := newPut(fmt.Append(nil, "reader", c.erasureCount), "")
+	foreignRead.Operations = append(foreignRead.Operations, first)
+	foreignRead.Idempotency = &onelogv1.Idempotency{Key: []byte("read"), RetentionMs: 1000}
+	c.sendThroughClient(foreignRead, time.Second)
 
 	stopReads := runInBackground(c.ctx, func(ctx context.Context) {
 		for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
@@ -103,6 +110,19 @@ func TestSimulation_ErasesEachPartitionAtomicallyAndOnceUnderFaults(t *testing.T
 		cancel()
 		group.Wait()
 		require.Positive(s.t, customer.erasureCount)
+
+		s.waitUntil(recoveryTimeout, "the end of all drains", s.cancelDrains)
+		s.waitUntilHealthy()
+		s.stopWorkload()
+		s.waitUntil(recoveryTimeout, "checksums of all replicas", s.compareReplicas)
+		s.waitUntilHealthy()
+		// On the slowest disks of drawOptions, a round copies for about 15 s.
+		const maxCopyTime, searchInterval = 20 * time.Second, 5 * time.Second
+		deadline := time.Now().Add(resultLifetime + 2*(options.purgeInterval+maxCopyTime))
+		for time.Now().Before(deadline) && len(s.findValue(erasedValue)) > 0 {
+			time.Sleep(searchInterval)
+		}
+		require.Empty(s.t, s.findValue(erasedValue))
 	})
 }
 

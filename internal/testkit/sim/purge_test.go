@@ -18,6 +18,9 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
+// resultLifetime covers a session, and a retention of a minute with its grace period. copyTime covers the rewrite of all shards.
+const resultLifetime, copyTime = 2*time.Minute + 10*time.Second, 5 * time.Second
+
 // findValue returns the files that contain value.
 func (s *simulation) findValue(value string) (paths []string) {
 	for _, machine := range s.nodes {
@@ -38,7 +41,7 @@ func (s *simulation) findValue(value string) (paths []string) {
 }
 
 func TestPurge_KeepsItsBoundAfterAPowerLossAMoveAndASession(t *testing.T) {
-	const interval, copyTime, sessionLifetime = 20 * time.Second, 5 * time.Second, 2*time.Minute + 10*time.Second
+	const interval = 20 * time.Second
 	options := newSpareNodeOptions()
 	options.purgeInterval = interval
 	runIdleCluster(t, options, func(s *simulation) {
@@ -60,14 +63,14 @@ func TestPurge_KeepsItsBoundAfterAPowerLossAMoveAndASession(t *testing.T) {
 		s.startNodes()
 		time.Sleep(time.Until(erasureTime.Add(2*interval + copyTime)))
 		require.Empty(s.t, s.findValue(stored))
-		time.Sleep(sessionLifetime)
+		time.Sleep(resultLifetime)
 		require.Empty(s.t, s.findValue(returned))
 		require.NoError(s.t, s.addNodes(recoveryTimeout, drained.getClientAddress()))
 	})
 }
 
 func TestPurge_RemovesAValueFromTheResultsOfOtherPartitionsAfterTheirExpiry(t *testing.T) {
-	const interval, copyTime, resultLifetime, outage = 20 * time.Second, 5 * time.Second, 2*time.Minute + 10*time.Second, time.Minute
+	const interval, outage = 20 * time.Second, time.Minute
 	options := newTransactionOptions()
 	options.purgeInterval = interval
 	runIdleCluster(t, options, func(s *simulation) {
