@@ -26,6 +26,8 @@ type FS interface {
 	// OpenDirect opens an existing file for writes that bypass the page cache.
 	// The offset, size and memory address of each write are multiples of BlockSize.
 	OpenDirect(name string) (DirectFile, error)
+	// Truncate shortens an existing file to size bytes. The new size is durable after a sync of the file.
+	Truncate(name string, size int64) error
 }
 
 // DirectFile is a file opened with OpenDirect. Writes are durable after SyncData.

@@ -23,6 +23,8 @@ func NewOS() FS { return osFS{vfs.Default} }
 
 func (osFS) OpenDirect(name string) (DirectFile, error) { return openDirectFile(name, name) }
 
+func (osFS) Truncate(name string, size int64) error { return os.Truncate(name, size) }
+
 func (osFS) GetDiskUsage(path string) (vfs.DiskUsage, error) { return getDiskUsage(path) }
 
 // getDiskUsage takes a file system that reports no size, such as ramfs, for an unlimited one and not a full one.

@@ -201,6 +201,11 @@ func (f *PinnedFS) OpenDirect(path string) (DirectFile, error) {
 	return applyToPath(f, path, func(resolvedPath string) (DirectFile, error) { return openDirectFile(resolvedPath, path) })
 }
 
+// Truncate implements FS.
+func (f *PinnedFS) Truncate(path string, size int64) error {
+	return f.changePath(path, func(resolvedPath string) error { return os.Truncate(resolvedPath, size) })
+}
+
 // GetDiskUsage implements FS.
 func (f *PinnedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	return applyToPath(f, path, getDiskUsage)

@@ -25,7 +25,7 @@ const spaceRetryDelay = 100 * time.Millisecond
 // would leave it, Pebble stays able to close, and the engine checks getFailure
 // before it reports anything as durable.
 type guardedFS struct {
-	vfs.FS
+	disk.FS
 	ctx     context.Context
 	cancel  context.CancelCauseFunc
 	failure atomic.Pointer[error]

@@ -48,6 +48,14 @@ func (f *faultFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	return usage, err
 }
 
+// Truncate needs no free space, like Remove.
+func (f *faultFS) Truncate(name string, size int64) error {
+	if err := f.faults.injectDiskFault(errorfs.Op{Kind: errorfs.OpRemove, Path: name}); err != nil {
+		return err
+	}
+	return f.base.Truncate(name, size)
+}
+
 func (f *faultFS) OpenDirect(name string) (disk.DirectFile, error) {
 	file, err := f.base.OpenDirect(name)
 	if err != nil {

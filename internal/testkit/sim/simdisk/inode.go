@@ -13,7 +13,7 @@ type inode struct {
 	isShared     bool   // a clone refers to data too
 	durableSize  int64
 	reservedSize int64
-	// dirtySectors holds each modified sector that starts below durableSize.
+	// dirtySectors holds each modified or truncated sector that starts below durableSize.
 	// The device holds zeros for the bytes from durableSize on.
 	dirtySectors map[int64]*dirtySector
 	hasDirectIO  bool // an unsynced write bypassed the page cache
@@ -79,7 +79,7 @@ func (n *inode) markDirty(index int64) *dirtySector {
 	if sector == nil {
 		sector = &dirtySector{}
 		if start := index * SectorSize; start < n.durableSize {
-			copy(sector.durableData[:], n.data[start:n.durableSize])
+			copy(sector.durableData[:], n.data[start:min(start+SectorSize, n.durableSize)])
 		}
 		if n.dirtySectors == nil {
 			n.dirtySectors = map[int64]*dirtySector{}
@@ -98,15 +98,30 @@ func (n *inode) writeData(data []byte, offset int64) {
 	for index := offset / SectorSize; index*SectorSize < min(end, n.durableSize); index++ {
 		n.markDirty(index).isAbandoned = false
 	}
-	if growth := end - int64(len(n.data)); growth > 0 {
-		n.data = append(n.data, make([]byte, growth)...)
-	}
+	n.extendData(end)
 	copy(n.data[offset:], data)
 }
 
+// extendData appends zeros until the cached size is at least size.
+func (n *inode) extendData(size int64) {
+	if growth := size - int64(len(n.data)); growth > 0 {
+		n.unshareData()
+		n.data = append(n.data, make([]byte, growth)...)
+	}
+}
+
+func (n *inode) truncateData(size int64) {
+	for index := size / SectorSize; index*SectorSize < n.durableSize; index++ {
+		n.markDirty(index)
+	}
+	n.data, n.reservedSize = n.data[:size], 0
+}
+
 func (n *inode) syncData() {
-	maps.DeleteFunc(n.dirtySectors, func(_ int64, sector *dirtySector) bool { return !sector.isAbandoned })
 	n.durableSize, n.hasDirectIO = int64(len(n.data)), false
+	maps.DeleteFunc(n.dirtySectors, func(index int64, sector *dirtySector) bool {
+		return !sector.isAbandoned || index*SectorSize >= n.durableSize
+	})
 }
 
 // abandonUnsynced marks the unsynced data clean without storing it.
@@ -120,6 +135,7 @@ func (n *inode) abandonUnsynced() {
 }
 
 func (n *inode) discardUnsynced() {
+	n.extendData(n.durableSize)
 	for index, sector := range n.dirtySectors {
 		n.unshareData()
 		copy(n.getSector(index), sector.durableData[:])
@@ -136,6 +152,9 @@ func (d *Disk) tearFile(n *inode) (isTorn bool) {
 			n.markDirty(index)
 		}
 		size = [...]int64{n.durableSize, n.durableSize + d.random.Int64N(size-n.durableSize), size, size}[d.random.IntN(4)]
+	} else if size < n.durableSize {
+		size = [...]int64{n.durableSize, size}[d.random.IntN(2)]
+		n.extendData(n.durableSize)
 	}
 	dirtyCount := len(n.dirtySectors)
 	survives := d.drawSurvivalPattern(dirtyCount)

@@ -89,6 +89,22 @@ func (m *mount) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCat
 	return m.OpenReadWrite(newName, category)
 }
 
+func (m *mount) Truncate(name string, size int64) error {
+	return m.runOperation(KindTruncate, name, func() error {
+		node, err := m.disk.findInode(name)
+		switch {
+		case err != nil:
+			return err
+		case node.isDirectory():
+			return syscall.EISDIR
+		case size < 0 || size > int64(len(node.data)):
+			return syscall.EINVAL
+		}
+		m.disk.updateInode(node, func() { node.truncateData(size) })
+		return nil
+	})
+}
+
 // relinkEntry runs action on the entries of oldName, which must exist, and newName.
 func (m *mount) relinkEntry(kind Kind, oldName, newName string, action func(source, destination entryChange) error) error {
 	return m.runOperation(kind, newName, func() error {

@@ -12,6 +12,7 @@ const (
 	KindCreate        Kind = "create" // Create and OpenReadWrite
 	KindWrite         Kind = "write"
 	KindPreallocate   Kind = "preallocate"
+	KindTruncate      Kind = "truncate"
 	KindSync          Kind = "sync" // Sync and SyncData of a regular file
 	KindSyncDirectory Kind = "sync-directory"
 	KindMakeDirectory Kind = "make-directory"

@@ -65,6 +65,27 @@ func TestCrash_DiscardsUnsyncedStateOnlyOnPowerLoss(t *testing.T) {
 	require.EqualValues(t, 3, device.GetUsedBytes())
 }
 
+func TestTruncate_IsDurableOnlyAfterASync(t *testing.T) {
+	text := string(bytes.Repeat([]byte("o"), 3*SectorSize))
+	tornSizes := map[int]bool{}
+	for seed := range uint64(20) {
+		device, file := newDiskWithFile(t, seed, text)
+		require.NoError(t, device.Mount().Truncate("a", SectorSize+1))
+		writeAt(t, file, "new", 0)
+		require.EqualValues(t, SectorSize+1, device.GetUsedBytes())
+		lost, torn := device.Clone(), device.Clone()
+		lost.Crash(PowerLoss)
+		require.Equal(t, text, readFile(t, lost, "a"))
+		torn.Crash(TornPowerLoss)
+		tornSizes[len(readFile(t, torn, "a"))] = true
+
+		require.NoError(t, file.Sync())
+		device.Crash(PowerLoss)
+		require.Equal(t, "new"+text[3:SectorSize+1], readFile(t, device, "a"))
+	}
+	require.Equal(t, map[int]bool{SectorSize + 1: true, len(text): true}, tornSizes)
+}
+
 func TestCrash_KeepsEverySubsetOfSectorsAndAtomicRenamesWhenTorn(t *testing.T) {
 	outcomes := map[string]bool{}
 	for seed := range uint64(1000) {
