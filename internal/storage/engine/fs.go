@@ -37,7 +37,7 @@ type guardedFS struct {
 	tableBytes, metadataBytes atomic.Uint64
 	// pauseCompaction follows each piece of a compaction's output.
 	pauseCompaction func(startTime time.Time)
-	// pauseRemoval follows the removal of a large table.
+	// pauseRemoval follows each step of the removal of a large table.
 	pauseRemoval func(startTime time.Time)
 	pool         filePool
 	descriptors  *descriptorCache
@@ -190,15 +190,32 @@ func (fs *guardedFS) Rename(oldName, newName string) error {
 
 func (fs *guardedFS) Remove(name string) error {
 	isPostponed := fs.retained.postponeRemoval(name)
+	if isPostponed || fs.failure.Load() != nil {
+		return nil
+	}
 	// A staged table that is its file's last link belongs to a failed ingestion, and the cause may be a lack of space.
-	if isPostponed || fs.failure.Load() != nil || fs.pool.removeLink(name, !fs.isStaged(name)) {
+	isPooled, isUnused := fs.pool.removeLink(name, !fs.isStaged(name))
+	if isPooled {
+		return nil
+	}
+	return fs.removeFile(name, isUnused)
+}
+
+// removeFile frees the blocks of a table in steps of removalStepSize if isUnused is set, which is that of filePool.removeLink.
+func (fs *guardedFS) removeFile(name string, isUnused bool) error {
+	if fs.failure.Load() != nil {
 		return nil
 	}
 	if isManifest(fs.PathBase(name)) {
 		_ = fs.FS.Remove(name + disk.CopySuffix) // The next Open removes a copy that remains.
 	}
 	if isTable(name) && !fs.isStaged(name) && fs.onFailure.Load() != nil {
-		if info, err := fs.FS.Stat(name); err == nil && info.Size() >= minPacedRemovalSize {
+		if info, err := fs.FS.Stat(name); err == nil && info.Size() >= removalStepSize {
+			for size := info.Size() - removalStepSize; isUnused && size > 0 && err == nil; size -= removalStepSize {
+				startTime := time.Now()
+				err = fs.Truncate(name, size) // After an error, Remove frees the remainder.
+				fs.pauseRemoval(startTime)
+			}
 			defer fs.pauseRemoval(time.Now())
 		}
 	}

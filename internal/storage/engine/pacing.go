@@ -12,8 +12,8 @@ const (
 	// maxPauseFactor is the length of a pause, in durations of the work before it.
 	maxPauseFactor = 15
 	maxPause       = 2 * time.Second
-	// minPacedRemovalSize is the size of a file whose removal takes about as long as a few syncs.
-	minPacedRemovalSize = 1 << 20
+	// removalStepSize is the size of the blocks whose discard takes about as long as a few syncs.
+	removalStepSize = 1 << 20
 	// maxCongestionPause lets maintenance progress on a disk that stays congested.
 	maxCongestionPause = 10 * time.Second
 )
@@ -52,7 +52,7 @@ func (e *Engine) pauseWork(startTime time.Time, headroom float64) {
 	}
 }
 
-// pauseRemoval follows the removal of a file, which began at startTime. With online discard, a removal can block the
+// pauseRemoval follows the removal or truncation of a file, which began at startTime. With online discard, a removal can block the
 // device for about 0.5 ms per MiB, so the files of a compaction or of the pool would together stall the log's syncs.
 // It ignores congestion, because Pebble's queue of removals is bounded. See journal/tail-spikes.md.
 func (e *Engine) pauseRemoval(startTime time.Time) {

@@ -87,12 +87,13 @@ func (p *filePool) closeTable(inode *tableInode) {
 }
 
 // removeLink reports whether the pool has taken the file. Otherwise the caller must remove path.
-func (p *filePool) removeLink(path string, isReusable bool) (isPooled bool) {
+// isUnused is set if the file is reusable, and has no other link and no reader.
+func (p *filePool) removeLink(path string, isReusable bool) (isPooled, isUnused bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	inode := p.inodes[path]
 	if inode == nil {
-		return false
+		return false, false
 	}
 	delete(p.inodes, path)
 	sizeLimit := p.sizeLimit
@@ -100,11 +101,12 @@ func (p *filePool) removeLink(path string, isReusable bool) (isPooled bool) {
 		// A shorter file fits more tables, so it may displace a longer one at the next trim.
 		sizeLimit += sizeLimit / poolExcessDivisor
 	}
-	if inode.linkCount--; !isReusable || inode.linkCount > 0 || inode.openCount > 0 || p.size+inode.size > sizeLimit {
-		return false
+	inode.linkCount--
+	if isUnused = isReusable && inode.linkCount == 0 && inode.openCount == 0; !isUnused || p.size+inode.size > sizeLimit {
+		return false, isUnused
 	}
 	p.files, p.size = slices.Insert(p.files, p.countFilesUpTo(inode.size), pooledFile{path, inode.size, time.Now()}), p.size+inode.size
-	return true
+	return true, true
 }
 
 func (p *filePool) countFilesUpTo(size int64) int {
@@ -195,7 +197,7 @@ func (e *Engine) runPoolTrimmer() {
 func (e *Engine) trimPool(sizeLimit int64) {
 	paths := e.fs.pool.takeUnneededFiles(sizeLimit)
 	for _, path := range paths {
-		_ = e.fs.Remove(path)
+		_ = e.fs.removeFile(path, true)
 	}
 	// A start needs the space before Pebble deletes any file that a power loss has restored.
 	if len(paths) > 0 {

@@ -155,11 +155,11 @@ func TestPool_WhenFullReplacesALongFileWithShortOnes(t *testing.T) {
 }
 
 func TestRemovals_OfLargeTablesLeaveTheDiskMostlyIdle(t *testing.T) {
-	configure := func(options *Options) { options.Tuning.TableSize = minPacedRemovalSize }
+	configure := func(options *Options) { options.Tuning.TableSize = removalStepSize }
 	testWithRuns(t, configure, func(t *testing.T, f *runFixture) {
 		records := map[string]string{}
 		for number := range 4 {
-			records[string(makeKey(f.span, number))] = string(makeRecord(uint64(number+1), 0, minPacedRemovalSize))
+			records[string(makeKey(f.span, number))] = string(makeRecord(uint64(number+1), 0, removalStepSize))
 		}
 		require.NoError(t, installModel(f.engine, f.span, shardModel{index: 1, records: records}))
 		f.restartEngine()
@@ -172,10 +172,38 @@ func TestRemovals_OfLargeTablesLeaveTheDiskMostlyIdle(t *testing.T) {
 		})
 		require.NoError(t, installModel(f.engine, f.span, shardModel{index: 2}))
 		time.Sleep(maxPauseFactor * removalTime)
-		require.Greater(t, f.device.GetUsedBytes(), int64(3*minPacedRemovalSize))
+		require.Greater(t, f.device.GetUsedBytes(), int64(3*removalStepSize))
 		time.Sleep(5 * maxPauseFactor * removalTime)
-		require.Less(t, f.device.GetUsedBytes(), int64(minPacedRemovalSize))
+		require.Less(t, f.device.GetUsedBytes(), int64(removalStepSize))
 	})
+}
+
+func TestRemove_TruncatesOnlyAnUnusedTableInSteps(t *testing.T) {
+	const size = 3*removalStepSize + 100
+	for name, test := range map[string]struct {
+		use           func(f poolFixture)
+		expectedSizes []int64
+	}{
+		"unused": {func(poolFixture) {}, []int64{2*removalStepSize + 100, removalStepSize + 100, 100, 0}},
+		"linked": {func(f poolFixture) { require.NoError(f, f.fs.Link(getTablePath(1), getTablePath(2))) }, []int64{size}},
+		"open": {func(f poolFixture) {
+			_, err := f.fs.Open(getTablePath(1))
+			require.NoError(f, err)
+		}, []int64{0}},
+		"of an earlier process": {func(f poolFixture) { clear(f.fs.pool.inodes) }, []int64{0}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			device := simdisk.New(1)
+			f := newPoolFixture(t, device)
+			var usedSizes []int64
+			f.fs.pool.sizeLimit, f.fs.pauseRemoval = 0, func(time.Time) { usedSizes = append(usedSizes, device.GetUsedBytes()) }
+			f.fs.startRuntime(func(error) {})
+			f.writeTable(1, size)
+			test.use(f)
+			require.NoError(t, f.fs.Remove(getTablePath(1)))
+			require.Equal(t, test.expectedSizes, usedSizes)
+		})
+	}
 }
 
 // Pebble's Abort calls Sync, and skips Close if that fails.
