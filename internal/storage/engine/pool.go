@@ -131,7 +131,8 @@ func (p *filePool) releaseBuffers(count int) {
 	p.bufferedSize -= int64(count) * writebackSize
 }
 
-// takeFile returns the file whose size is nearest to size. Its path is "" if a new file is at least as near.
+// takeFile returns the file whose size is nearest to size, and less than removalStepSize above it.
+// Its path is "" if a new file is at least as near.
 func (p *filePool) takeFile(size int64) (file pooledFile) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -140,7 +141,7 @@ func (p *filePool) takeFile(size int64) (file pooledFile) {
 	if index >= 0 {
 		file = p.files[index]
 	}
-	if index+1 < len(p.files) && p.files[index+1].size-size < size-file.size {
+	if index+1 < len(p.files) && p.files[index+1].size-size < min(size-file.size, removalStepSize) {
 		index, file = index+1, p.files[index+1]
 	}
 	if index >= 0 {

@@ -67,6 +67,9 @@ func TestPool_GivesATableTheFileOfTheNearestSize(t *testing.T) {
 	require.Equal(t, 4*writebackSize, f.writeTable(13, 3*maxBufferedSize), "the buffers are bounded")
 	require.Equal(t, 1100, f.writeTable(14, 1100))
 	require.Equal(t, 100, f.writeTable(15, 100))
+	f.writeTable(16, 4*removalStepSize)
+	require.NoError(t, f.fs.Remove(getTablePath(16)))
+	require.Zero(t, f.writeTable(17, 3*removalStepSize), "a truncation is bounded")
 }
 
 func TestPool_TableInALongerFileSurvivesAPowerLoss(t *testing.T) {
