@@ -38,9 +38,9 @@ type tableInode struct {
 }
 
 // filePool keeps the files of obsolete tables, so that new tables overwrite them instead of allocating
-// blocks and freeing others. Both delay the log's syncs. See journal/table-writes.md and journal/thirty-minutes.md.
+// blocks, which delays the log's syncs. See journal/table-writes.md.
 //
-// A table takes the file of the nearest size, and extends or truncates it, so none keeps an old byte.
+// A table takes only a file that is at most as long as itself, so none keeps an old byte or needs truncation.
 // The pool takes only files that this process has written. After a crash, an obsolete name can be a link to a live table.
 type filePool struct {
 	mutex sync.Mutex
@@ -131,23 +131,18 @@ func (p *filePool) releaseBuffers(count int) {
 	p.bufferedSize -= int64(count) * writebackSize
 }
 
-// takeFile returns the file whose size is nearest to size, and less than removalStepSize above it.
-// Its path is "" if a new file is at least as near.
-func (p *filePool) takeFile(size int64) (file pooledFile) {
+// takeFile returns the path of the longest file of at most size bytes, or "".
+func (p *filePool) takeFile(size int64) (path string) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.requestTime = time.Now()
 	index := p.countFilesUpTo(size) - 1
-	if index >= 0 {
-		file = p.files[index]
+	if index < 0 {
+		return ""
 	}
-	if index+1 < len(p.files) && p.files[index+1].size-size < min(size-file.size, removalStepSize) {
-		index, file = index+1, p.files[index+1]
-	}
-	if index >= 0 {
-		p.files, p.size, p.reusedBytes = slices.Delete(p.files, index, index+1), p.size-file.size, p.reusedBytes+uint64(min(file.size, size))
-	}
-	return file
+	file := p.files[index]
+	p.files, p.size, p.reusedBytes = slices.Delete(p.files, index, index+1), p.size-file.size, p.reusedBytes+uint64(file.size)
+	return file.path
 }
 
 func (p *filePool) markRequest() {

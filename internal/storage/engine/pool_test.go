@@ -53,35 +53,18 @@ func (f poolFixture) writeTable(number, size int) (reusedSize int) {
 	return int(f.fs.pool.getReusedBytes() - previous)
 }
 
-func TestPool_GivesATableTheFileOfTheNearestSize(t *testing.T) {
-	f, sizes := newPoolFixture(t, simdisk.New(1)), []int{100, 1000, 2000, 3 * writebackSize, 4 * writebackSize, 3 * maxBufferedSize}
+func TestPool_GivesATableTheLongestFileThatItOverwritesWholly(t *testing.T) {
+	f, sizes := newPoolFixture(t, simdisk.New(1)), []int{100, 1000, 3 * writebackSize, maxBufferedSize + 2*writebackSize}
 	for number, size := range sizes {
 		f.writeTable(number, size)
 	}
 	for number := range sizes {
 		require.NoError(t, f.fs.Remove(getTablePath(number)))
 	}
-	require.Zero(t, f.writeTable(10, 50), "a new file is as near")
-	require.Equal(t, 1000, f.writeTable(11, 1400))
-	require.Equal(t, 3*writebackSize-1, f.writeTable(12, 3*writebackSize-1))
-	require.Equal(t, 4*writebackSize, f.writeTable(13, 3*maxBufferedSize), "the buffers are bounded")
-	require.Equal(t, 1100, f.writeTable(14, 1100))
-	require.Equal(t, 100, f.writeTable(15, 100))
-	f.writeTable(16, 4*removalStepSize)
-	require.NoError(t, f.fs.Remove(getTablePath(16)))
-	require.Zero(t, f.writeTable(17, 3*removalStepSize), "a truncation is bounded")
-}
-
-func TestPool_TableInALongerFileSurvivesAPowerLoss(t *testing.T) {
-	device := simdisk.New(1)
-	f := newPoolFixture(t, device)
-	f.writeTable(1, 5000)
-	require.NoError(t, f.fs.Remove(getTablePath(1)))
-	require.Equal(t, 4000, f.writeTable(2, 4000))
-	device.Crash(simdisk.PowerLoss)
-	stored, err := disk.ReadBytes(device.Mount(), getTablePath(2))
-	require.NoError(t, err)
-	require.Equal(t, bytes.Repeat([]byte{2}, 4000), stored)
+	require.Zero(t, f.writeTable(10, 99))
+	require.Equal(t, 1000, f.writeTable(11, 3*writebackSize-1))
+	require.Equal(t, 3*writebackSize, f.writeTable(12, 2*maxBufferedSize), "the buffers are bounded")
+	require.Equal(t, 100, f.writeTable(13, 100))
 }
 
 func TestPool_TakesNoFileThatMayStillBeInUse(t *testing.T) {

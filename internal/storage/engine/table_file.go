@@ -62,27 +62,16 @@ func (f *tableFile) getUnwrittenSize() int64 {
 	return int64(len(f.waiting)*writebackSize + len(f.buffer))
 }
 
-// openFile sets f.File to a file that is no longer than the unwritten bytes.
 func (f *tableFile) openFile() (err error) {
-	size := f.getUnwrittenSize()
-	if pooled := f.fs.pool.takeFile(size); pooled.path == "" {
+	if oldPath := f.fs.pool.takeFile(f.getUnwrittenSize()); oldPath == "" {
 		f.File, err = f.fs.FS.Create(f.path, f.category)
-	} else if f.File, err = f.reuseFile(pooled, size); err != nil {
-		_ = f.fs.FS.Remove(pooled.path)
+	} else if f.File, err = f.fs.ReuseForWrite(oldPath, f.path, f.category); err != nil {
+		_ = f.fs.FS.Remove(oldPath)
 	}
 	if err != nil {
 		f.File = nil
 	}
 	return err
-}
-
-func (f *tableFile) reuseFile(pooled pooledFile, maxSize int64) (vfs.File, error) {
-	if pooled.size > maxSize {
-		if err := f.fs.Truncate(pooled.path, maxSize); err != nil {
-			return nil, err
-		}
-	}
-	return f.fs.ReuseForWrite(pooled.path, f.path, f.category)
 }
 
 // writeBuffers closes the file at its first error, because Pebble's Abort skips Close if Sync fails.
