@@ -9,8 +9,8 @@ import (
 const (
 	// demandTime is the time constant with which a demand decays.
 	demandTime = 250 * time.Millisecond
-	// A request is recent in the epoch of its admission, and in the next.
-	epochDuration = 500 * time.Millisecond
+	// A request is recent in epochCount epochs, from that of its admission on. Short epochs return a stalled shard's credits evenly.
+	epochDuration, epochCount = 100 * time.Millisecond, 6
 )
 
 // Client is one Controller's state for a stream, or for the unary callers of one host. The zero value is usable.
@@ -22,21 +22,24 @@ type Client struct {
 	demand demand
 	// resumeAt is the end of the client's pause.
 	resumeAt time.Duration
-	// requestCount counts the requests in progress, and recentCounts those from epoch and from the one before it.
+	// requestCount counts the requests in progress, and recentCounts those from epoch and from each one before it.
 	requestCount int
-	recentCounts [2]int
+	recentCounts [epochCount]int
 	epoch        int64
 }
 
 // countRecent returns the requests that take a credit. Older ones wait for a stalled shard, and must not exclude the other shards.
-func (c *Client) countRecent(now time.Duration) int {
-	switch epoch := int64(now / epochDuration); {
-	case epoch == c.epoch+1:
-		c.epoch, c.recentCounts = epoch, [2]int{0, c.recentCounts[0]}
-	case epoch > c.epoch:
-		c.epoch, c.recentCounts = epoch, [2]int{}
+func (c *Client) countRecent(now time.Duration) (count int) {
+	if epoch := int64(now / epochDuration); epoch > c.epoch {
+		shift := min(epoch-c.epoch, epochCount)
+		copy(c.recentCounts[shift:], c.recentCounts[:])
+		clear(c.recentCounts[:shift])
+		c.epoch = epoch
 	}
-	return c.recentCounts[0] + c.recentCounts[1]
+	for _, epochRequestCount := range c.recentCounts {
+		count += epochRequestCount
+	}
+	return count
 }
 
 func (c *Client) addRequests(count int, admittedAt, now time.Duration) {

@@ -77,6 +77,9 @@ func (c *Controller) GetCredits(client *Client, now time.Duration) Credits {
 	return c.credits.getCredits(client, now)
 }
 
+// HasCredits reports whether clients have credits. It takes no lock.
+func (c *Controller) HasCredits() bool { return c.credits.isPublished.Load() }
+
 // IsLimiting reports whether clients have credits, and still send requests.
 func (c *Controller) IsLimiting() bool {
 	c.mutex.Lock()

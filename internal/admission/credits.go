@@ -17,9 +17,10 @@ const (
 	// minWindow bounds a pause to 99 latencies, and maxPause to a time. maxWindow is beyond every other limit.
 	minWindow, maxWindow, maxPause = 0.01, 1 << 20, CreditLifetime
 	// targetQueueDelay is the latency that the window adds to the lowest one.
-	targetQueueDelay = 30 * time.Millisecond
+	targetQueueDelay = 25 * time.Millisecond
 	// One round changes the window by the root of the latency's error, within these factors.
-	minWindowStep, maxWindowStep = 0.5, 1.5
+	// On a busy node a fast round is only a gap in the background work, so maxBusyStep applies.
+	minWindowStep, maxBusyStep, maxWindowStep = 0.5, 1.2, 1.5
 	// A latency counts with at most maxLatencyFactor times the target, so that a few long waits do not decide a round.
 	maxLatencyFactor = 4
 	// A node that is not busy waits for a disk, a peer or the scheduler, and fewer requests would only lower its throughput.
@@ -61,6 +62,8 @@ type creditWindow struct {
 	queueShare float64
 	// previousLatency is that of the last round.
 	previousLatency time.Duration
+	// controlledAt is the end of the last round that has met the target, or that a smaller window could have made faster.
+	controlledAt time.Duration
 	// limitedAt is the last time at which a client had used all its credits.
 	limitedAt time.Duration
 	// baseLatency is the lowest recent latency. extraLatency is what all requests take beyond it, however few they are.
@@ -88,7 +91,7 @@ func (w *creditWindow) setWindow(window float64, now time.Duration) {
 // startLimiting leaves the largest client its present share of finishedRate, which is per second.
 func (w *creditWindow) startLimiting(finishedRate float64, now time.Duration) {
 	if !w.isActive() {
-		w.extraLatency, w.previousLatency, w.limitedAt = 0, math.MaxInt64, now
+		w.extraLatency, w.previousLatency, w.limitedAt, w.controlledAt = 0, math.MaxInt64, now, now
 		w.setWindow(max(w.highestShare*max(finishedRate*w.getTargetLatency().Seconds(), minBacklogCount), minWindow), now)
 	}
 }
@@ -134,8 +137,11 @@ func (w *creditWindow) recordResult(client *Client, isServed bool, sentAt, now t
 func (w *creditWindow) finishRound(now time.Duration) {
 	duration := now - w.round.startAt
 	w.extraLatency = time.Duration(float64(w.extraLatency) * math.Exp(-float64(duration)/float64(extraLatencyTime)))
-	if latency := w.round.latency.getLatency(); latency > w.getTargetLatency() && w.round.totalLatency < minBacklogCount*duration {
-		// By Little's law so few requests were in progress that they were no queue, and a smaller window could not meet the target.
+	// By Little's law so few requests were in progress that they were no queue, and a smaller window could not meet the target.
+	isAtMinimum := w.round.totalLatency < minBacklogCount*duration
+	if latency := w.round.latency.getLatency(); !isAtMinimum || latency <= w.getTargetLatency() {
+		w.controlledAt = now
+	} else if now-w.controlledAt > overloadTime {
 		w.extraLatency = min(latency-w.baseLatency, maxExpectedLatency)
 	}
 	target := w.getTargetLatency()
@@ -145,12 +151,17 @@ func (w *creditWindow) finishRound(now time.Duration) {
 	w.extraLatency = min(w.extraLatency, 2*w.previousLatency)
 	// A pause is many latencies long, and each change of it adds to the latency in full, so a busy node needs smaller steps.
 	exponent := min(max(w.window, 0.25, 1-2*w.queueShare), 1) / 2
-	step := min(max(math.Pow(float64(target)/float64(max(latency, 1)), exponent), minWindowStep), maxWindowStep)
+	step := min(max(math.Pow(float64(target)/float64(max(latency, 1)), exponent), minWindowStep), maxWindowStep-(maxWindowStep-maxBusyStep)*w.queueShare)
+	if isAtMinimum {
+		step = max(step, 1)
+	}
 	window := w.window
-	if latency > target && w.limitedAt <= w.round.startAt {
+	if isFilled := w.limitedAt > w.round.startAt; !isFilled && latency > target {
 		// A cut of a window that no client fills would have no effect.
 		meanLatency := w.round.totalLatency / time.Duration(w.round.servedCount)
 		window = min(window, 2*w.highestRate*max(meanLatency, latency).Seconds())
+	} else if !isFilled && w.queueShare == 1 {
+		step = 1
 	}
 	w.setWindow(min(max(window*step, minWindow), maxWindow), now)
 }

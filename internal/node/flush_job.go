@@ -66,7 +66,7 @@ func (w *worker) writeBatch(batch []*shardFlush) {
 		w.reportFlushes(err, batch...)
 		return
 	}
-	hasLowPriority := hasSmallRecords(requests)
+	hasLowPriority := hasSmallRecords(requests) && w.store.health.GetUtilization() < saturatedUtilization
 	if hasLowPriority {
 		priority.LowerPermanently()
 	}

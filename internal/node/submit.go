@@ -45,6 +45,8 @@ type Call struct {
 	TimeoutMs uint32
 	// ClientLoad is the number of requests that the call's client has in progress on this node.
 	ClientLoad uint32
+	// IsBatched lets the call wait for up to intakeInterval.
+	IsBatched bool
 	// Origin is nil, or the loop on whose goroutine Submit runs. The worker is then woken when that loop's cycle ends.
 	Origin *eventloop.Loop
 }
@@ -66,8 +68,9 @@ func (n *Node) Submit(calls []Call) {
 	// One allocation serves the whole batch.
 	tasks := make([]shard.Task, len(calls))
 	var workerMask uint64
-	now := s.transport.GetElapsedMilli()
+	now, isBatched := s.transport.GetElapsedMilli(), true
 	for index := range calls {
+		isBatched = isBatched && calls[index].IsBatched
 		s.initializeTask(&tasks[index], &calls[index], now)
 		workerMask |= 1 << s.getWorkerIndex(calls[index].Shard)
 	}
@@ -76,10 +79,10 @@ func (n *Node) Submit(calls []Call) {
 		if workerMask&(1<<index) == 0 {
 			continue
 		}
-		refusals := w.admitTasks(tasks)
-		if origin := calls[0].Origin; origin != nil {
+		refusals, needsWake := w.admitTasks(tasks, isBatched)
+		if origin := calls[0].Origin; needsWake && origin != nil {
 			origin.WakeLater(w.loop)
-		} else {
+		} else if needsWake {
 			w.signal()
 		}
 		for _, refused := range refusals {
@@ -118,9 +121,11 @@ type refusedTask struct {
 	reason onelogv1.RefusalReason
 }
 
-// admitTasks queues the tasks of this worker's shards, and returns those that it refuses. The caller wakes the worker.
-func (w *worker) admitTasks(tasks []shard.Task) (refused []refusedTask) {
+// admitTasks queues the tasks of this worker's shards, and returns those that it refuses. The caller wakes the worker if needsWake is set.
+func (w *worker) admitTasks(tasks []shard.Task, isBatched bool) (refused []refusedTask, needsWake bool) {
 	w.mutex.Lock()
+	needsWake = !isBatched || len(w.inbox.tasks) == 0
+	w.intake.isUrgent = w.intake.isUrgent || !isBatched
 	for index := range tasks {
 		task := &tasks[index]
 		if w.store.getWorkerIndex(task.Shard) != w.index {
@@ -133,7 +138,7 @@ func (w *worker) admitTasks(tasks []shard.Task) (refused []refusedTask) {
 		}
 	}
 	w.mutex.Unlock()
-	return refused
+	return refused, needsWake
 }
 
 // admitTask counts a task until its reply, or returns why it is refused. It requires w.mutex.

@@ -80,6 +80,7 @@ type worker struct {
 
 	mutex      sync.Mutex
 	inbox      inbox
+	intake     intake
 	admitted   [request.ClassCount]taskLoad
 	frameBytes int
 	closed     bool
@@ -202,7 +203,7 @@ func (w *worker) run() {
 	w.applyTopology()
 	startTime, isIdle := time.Now(), false
 	for now, tickTime := time.Duration(0), time.Duration(0); ; {
-		w.loop.Poll(min(tickTime-now, w.sealTimeout))
+		w.loop.Poll(min(tickTime-now, w.sealTimeout, w.intake.timeout))
 		if w.store.ctx.Err() != nil {
 			w.deactivateReplicas()
 			return
@@ -243,6 +244,9 @@ func (w *worker) takeInbox() *inbox {
 	*input = inbox{input.frames[:0], input.reads[:0], input.tasks[:0], input.calls[:0], input.callFrames[:0], input.actions[:0]}
 	w.mutex.Lock()
 	*input, w.inbox, w.frameBytes = w.inbox, *input, 0
+	if !w.closed && w.intake.mustWait(len(input.tasks)) {
+		input.tasks, w.inbox.tasks = w.inbox.tasks, input.tasks
+	}
 	w.mutex.Unlock()
 	return input
 }

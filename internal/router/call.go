@@ -53,7 +53,7 @@ type call struct {
 	ctx   context.Context
 	done  func(*onelogv1.Response)
 	shard *shard
-	// credits is nil, or counts the call until it finishes.
+	// credits is nil, or counts the call until it finishes or waits for a failed shard.
 	credits *credits
 	// callerID is the request's own ID. Each attempt overrides it.
 	callerID uint64

@@ -60,6 +60,14 @@ func (r *Router) GetLeaderNodeID(shardID uint32) uint32 {
 	return s.leader.nodeID
 }
 
+// IsWaitingForLeader reports whether a shard has calls, but no leader to send them to.
+func (r *Router) IsWaitingForLeader(shardID uint32) bool {
+	s := r.getShard(shardID)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.callCount > 0 && !s.leader.isUsable()
+}
+
 // adoptPushedLeaders skips entries that name no shard or have no term.
 func (l *link) adoptPushedLeaders(pushed []*onelogv1.Leadership) {
 	r := l.router

@@ -166,7 +166,7 @@ func (l *link) notifySocket() {
 func (l *link) enqueueAttempt(a attempt) {
 	l.mutex.Lock()
 	l.queue = l.window.addAttempt(l.queue, a)
-	mustFire := l.trigger.Update(len(l.queue), int(l.inFlight.count.Load()))
+	mustFire := l.updateTrigger()
 	l.mutex.Unlock()
 	if mustFire {
 		l.trigger.Fire()

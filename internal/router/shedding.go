@@ -13,6 +13,9 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
+// sheddingBatchDelay bounds the wait of a call for the rest of its batch, in a client that sheds.
+const sheddingBatchDelay = 10 * time.Millisecond
+
 // credits bound the unfinished calls that were started for a link's node. They take no lock.
 type credits struct {
 	// count is 0 without a bound. It holds until shedder.expiresAt, and then for as long as the link has unanswered attempts.
@@ -28,6 +31,8 @@ type shedder struct {
 	shared, hot credits
 	hotSlot     atomic.Uint32
 	expiresAt   atomic.Int64
+	// shedsUntil is admission.CreditLifetime after the first shed call of the latest report.
+	shedsUntil atomic.Int64
 	// These count the calls that were shed since the last batch.
 	shedReadCount, shedWriteCount, shedHotCount atomic.Uint32
 }
@@ -82,10 +87,23 @@ func (l *link) admitCall(ctx context.Context, isRead bool, slot uint16) *credits
 	case selected.callCount.Load() < int64(count) && now >= time.Duration(selected.resumeAt.Load()):
 	case l.router.config.IsForwarder && ctx.Value(lightKey{}) != nil:
 	default:
-		shedCount.Add(1)
+		if shedCount.Add(1) == 1 {
+			l.shedder.shedsUntil.Store(int64(now + admission.CreditLifetime))
+		}
 		return nil
 	}
 	return selected
+}
+
+// updateTrigger requires l.mutex. A message costs an overloaded node more than its request does, and the calls would
+// wait in that node anyway. So a client that sheds sends a batch only when it has used its credits, or after sheddingBatchDelay.
+func (l *link) updateTrigger() (mustFire bool) {
+	s := &l.shedder
+	count := s.shared.count.Load()
+	if count == 0 || l.router.getNow() > time.Duration(s.shedsUntil.Load()) {
+		return l.trigger.Update(len(l.queue), int(l.inFlight.count.Load()))
+	}
+	return l.trigger.UpdateWithLimits(len(l.queue), len(l.queue)+int(count)-int(s.shared.callCount.Load()), sheddingBatchDelay)
 }
 
 // isShedding omits a hot slot.

@@ -44,7 +44,7 @@ func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt) [
 		l.unusableSince.Store(0)
 	}
 	l.queue = l.window.releaseSize(l.queue, sumLargeSizes(answered))
-	mustFire := l.trigger.Update(len(l.queue), int(l.inFlight.count.Load()))
+	mustFire := l.updateTrigger()
 	l.mutex.Unlock()
 	if mustFire {
 		l.trigger.Fire()

@@ -40,16 +40,21 @@ func NewBatchTrigger(wakeSender func()) *BatchTrigger {
 // number of the stream's other unanswered requests. If it returns true, the
 // caller must call Fire, which is best done after unlocking: it can wake a thread.
 func (t *BatchTrigger) Update(queuedCount, pendingCount int) (mustFire bool) {
+	return t.UpdateWithLimits(queuedCount, pendingCount/batchDivisor, maxBatchDelay)
+}
+
+// UpdateWithLimits is Update for a batch that is sent with fullCount requests, or maxDelay after its first.
+func (t *BatchTrigger) UpdateWithLimits(queuedCount, fullCount int, maxDelay time.Duration) (mustFire bool) {
 	switch {
 	case t.hasFired || queuedCount == 0:
-	case queuedCount >= min(pendingCount/batchDivisor, fullBatchCount):
+	case queuedCount >= min(fullCount, fullBatchCount):
 		t.hasFired = true
 		return true
 	case t.timer == nil:
-		t.isArmed, t.timer = true, time.AfterFunc(maxBatchDelay, t.Fire)
+		t.isArmed, t.timer = true, time.AfterFunc(maxDelay, t.Fire)
 	case !t.isArmed:
 		t.isArmed = true
-		t.timer.Reset(maxBatchDelay)
+		t.timer.Reset(maxDelay)
 	}
 	return false
 }

@@ -80,6 +80,7 @@ func (e *exchange) prepareLocalCall(now time.Duration) node.Call {
 	call := node.Call{
 		Shard: e.shard, Class: e.batch.connection.class, Request: e.message, Sink: e, Account: e.account, ReservedSize: e.size,
 		Context: e.batch.ctx, ClientLoad: e.batch.clientLoad, Origin: e.batch.connection.loop,
+		IsBatched: e.isCounted && !e.isHot && e.batch.server.controllers.shared.HasCredits(),
 	}
 	if deadline := e.getDeadline(); deadline != 0 {
 		call.TimeoutMs = request.ConvertTimeout(deadline - now)
@@ -179,7 +180,13 @@ func (e *exchange) repeatAttempt() {
 	s.config.Node.Submit([]node.Call{call})
 }
 
+// startForwarding keeps the requests for shards without a leader from taking all the memory of their connection.
 func (e *exchange) startForwarding() {
+	if b := e.batch; b.queue != nil && b.view.routers[b.connection.class].IsWaitingForLeader(e.shard) && e.IsShortOfMemory() {
+		b.server.config.Node.CountRefusal(request.ReasonNodeMemory)
+		e.finishExchange(request.NewRefusal(e.message.Id, newMemoryError(errNoLeader)))
+		return
+	}
 	e.isForwarded = true
 	e.batch.server.metrics.forwardedCount.Inc()
 	e.forwardRequest(e.batch.server.getUptime())

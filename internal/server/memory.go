@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/budget"
@@ -45,6 +46,8 @@ const (
 func getMessageCharge(size, requestCount, operationCount int) int64 {
 	return int64(messageCopyCount*size + requestOverhead*requestCount + operationOverhead*operationCount)
 }
+
+var errNoLeader = errors.New("no leader of the shard is reachable, and the connection has too many requests in progress")
 
 func newMemoryError(cause error) *onelogv1.Error {
 	return request.NewRefusalError(request.ReasonNodeMemory, "the node's memory for requests is in use: "+cause.Error())

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/keyspace"
@@ -43,24 +45,29 @@ type loadResult struct {
 	refusedCount, unknownCount int
 }
 
+// newLimitedHandler finishes capacityPerMs writes per millisecond.
+func newLimitedHandler() servertest.Handler {
+	var mutex sync.Mutex
+	finishTime := time.Now()
+	return func(a servertest.Attempt) {
+		if !a.IsWrite() {
+			servertest.NewLeaderHandler(1)(a)
+			return
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		finishTime = time.Now().Add(max(time.Until(finishTime), 0) + time.Millisecond/capacityPerMs)
+		time.AfterFunc(time.Until(finishTime), a.Apply)
+	}
+}
+
 func runOverloadTest(t *testing.T, test func(*testing.T, *servertest.Cluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		c := servertest.StartClusterWithBudget(t, node.DefaultMemoryBudget)
 		topology := c.Topology.Load().CloneVT()
 		topology.Shards = slices.Repeat(topology.Shards[:1], overloadShardCount+1)
 		c.Topology.Store(topology)
-		var mutex sync.Mutex
-		finishTime := time.Now()
-		c.SetHandler(func(a servertest.Attempt) {
-			if !a.IsWrite() {
-				servertest.NewLeaderHandler(1)(a)
-				return
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			finishTime = time.Now().Add(max(time.Until(finishTime), 0) + time.Millisecond/capacityPerMs)
-			time.AfterFunc(time.Until(finishTime), a.Apply)
-		})
+		c.SetHandler(newLimitedHandler())
 		test(t, c)
 	})
 }
@@ -325,4 +332,65 @@ func TestOverload_SparesALightHTTPCallerBesideAFlood(t *testing.T) {
 			require.Greater(t, len(light.latencies), 90, "through %s", targetHost)
 		})
 	}
+}
+
+// The requests for the shard without a leader would take three times the connection's share of the memory.
+func TestStream_ServesAHealthyShardWhileItForwardsToOneWithoutALeader(t *testing.T) {
+	runWithEachProtocol(t, func(t *testing.T, c *servertest.Cluster, open openFunc) {
+		c.SetHandler(func(a servertest.Attempt) { servertest.NewLeaderHandler(a.Shard - 1)(a) })
+		stream, value, startTime := open(t.Context(), 1), make([]byte, 64<<10), time.Now()
+		sendPut := func(shard uint32, value []byte) error {
+			operation := &onelogv1.Operation{Type: request.Put, Key: servertest.FindKey(shard), Value: value}
+			return stream.SendFrame(encodeFrame(&onelogv1.RequestBatch{Requests: []*onelogv1.Request{{Id: uint64(shard), TimeoutMs: 5000, Operations: []*onelogv1.Operation{operation}}}}))
+		}
+		var group errgroup.Group
+		group.Go(func() (err error) {
+			for index := 0; index < 240 && err == nil; index++ {
+				err = sendPut(1, value)
+				time.Sleep(time.Millisecond)
+			}
+			return cmp.Or(err, sendPut(2, nil))
+		})
+		for isAnswered := false; !isAnswered; {
+			batch, err := stream.Recv()
+			require.NoError(t, err)
+			for _, response := range batch.Responses {
+				isAnswered = isAnswered || response.Id == 2
+				require.Equal(t, response.Id == 2, response.Outcome == request.Applied, response.Error)
+			}
+		}
+		require.NoError(t, group.Wait())
+		require.Less(t, time.Since(startTime), time.Second)
+	})
+}
+
+func TestOverload_LeavesNoCreditsWithCallsForAShardWithoutALeader(t *testing.T) {
+	runOverloadTest(t, func(t *testing.T, c *servertest.Cluster) {
+		isFailed := func(key string) bool {
+			return keyspace.GetShard(keyspace.GetSlot([]byte(key)), overloadShardCount)%8 == 0
+		}
+		handleHealthy := newLimitedHandler()
+		c.SetHandler(func(a servertest.Attempt) {
+			if a.Shard%8 == 0 {
+				servertest.NewLeaderHandler(0)(a)
+			} else {
+				handleHealthy(a)
+			}
+		})
+		sendWithTimeout := newClientSender(c, 1)
+		ctx, cancel := context.WithCancel(t.Context())
+		send := func(timed context.Context, key string, done func(onelogv1.Outcome)) {
+			if isFailed(key) {
+				timed = ctx
+			}
+			sendWithTimeout(timed, key, done)
+		}
+		onset := offerLoad(t, send, 2*capacityPerMs, 2*time.Second)
+		during := offerLoad(t, send, 2*capacityPerMs, time.Second)
+		cancel()
+		onset.pending.Wait()
+		during.pending.Wait()
+		t.Logf("%d applied", len(during.latencies))
+		require.Greater(t, len(during.latencies), capacityPerMs*1000*8/10)
+	})
 }
