@@ -12,7 +12,7 @@ import (
 // fit the CPU cache, so a tick visits each once. See journal/memory-latency.md.
 type tickSummary struct {
 	// Each of these is set if it holds for any replica.
-	isBusy, isNotServing, missesVoter, followsWithoutMajority bool
+	isBusy, isNotServing, isLagging, missesVoter, followsWithoutMajority bool
 	// retainingCount counts the replicas that retain entries for a follower.
 	retainingCount int
 	// dueShards must flush to free space.
@@ -41,6 +41,9 @@ func (w *worker) handleTick() (isBusy bool) {
 	w.ready.Store(!slices.ContainsFunc(w.expectedShards, func(shard uint32) bool {
 		return w.shards[shard] == nil || summary.isNotServing && !w.shards[shard].IsServing()
 	}))
+	w.isLagging.Store(summary.isLagging && slices.ContainsFunc(w.expectedShards, func(shard uint32) bool {
+		return w.shards[shard] != nil && w.shards[shard].IsLagging()
+	}))
 	if w.store.getWorker(keyspace.MetadataShard) == w {
 		metadata := w.shards[keyspace.MetadataShard]
 		w.store.leadsMetadata.Store(metadata != nil && metadata.IsLeader())
@@ -61,6 +64,7 @@ func (w *worker) tickReplica(hosted *hostedReplica, isAudit bool, summary *tickS
 	}
 	isServing, missesVoter := hosted.IsServing(), !hosted.ReachesAllVoters()
 	summary.isNotServing = summary.isNotServing || !isServing
+	summary.isLagging = summary.isLagging || hosted.IsLagging()
 	summary.missesVoter = summary.missesVoter || missesVoter
 	summary.followsWithoutMajority = summary.followsWithoutMajority || isServing && missesVoter && hosted.HasLeader() && !hosted.HasLiveMajority()
 	summary.retainingCount += int(countIf(hosted.RetainsEntries()))

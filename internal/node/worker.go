@@ -221,7 +221,6 @@ func (w *worker) run() {
 			if isIdle, tickTime = !w.handleTick(), now+consensus.TickInterval; isIdle {
 				tickTime = now + idleInterval
 			}
-			w.isLagging.Store(slices.ContainsFunc(w.expectedShards, func(shard uint32) bool { return w.shards[shard] != nil && w.shards[shard].IsLagging() }))
 		} else if isIdle && w.hadInput {
 			isIdle, tickTime = false, now+consensus.TickInterval
 		}
