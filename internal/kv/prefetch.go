@@ -38,3 +38,40 @@ func (s *State) PrefetchEntries(entries []*raftpb.Entry) {
 		s.active.PrefetchEntry(hash)
 	}
 }
+
+// maxPrefetchedLookupCount bounds the work for one task.
+const maxPrefetchedLookupCount = 4
+
+// PrefetchTask prepares the evaluation of task, which is in the CPU cache. See prefetch.LoadBatch.
+func (s *State) PrefetchTask(task *Task, depth int, scratch *Scratch) {
+	message := task.Request
+	lookups := task.lookups[:min(len(task.lookups), maxPrefetchedLookupCount)]
+	switch depth {
+	case 0:
+		prefetch.LoadValue(message)
+		prefetch.LoadSlice(lookups)
+	case 1:
+		prefetch.LoadSlice(message.Operations)
+		prefetch.LoadValue(message.Idempotency)
+		prefetch.LoadValue(s.active)
+	case 2:
+		for _, operation := range message.Operations[:min(len(message.Operations), maxPrefetchedLookupCount)] {
+			prefetch.LoadValue(operation)
+		}
+		prefetch.LoadSlice(message.Idempotency.GetKey())
+	case 3:
+		for _, operation := range message.Operations[:min(len(message.Operations), maxPrefetchedLookupCount)] {
+			prefetch.LoadSlice(operation.Key)
+			prefetch.LoadSlice(operation.Value)
+		}
+	case 4, 5:
+		for index := range lookups {
+			if !lookups[index].isBlind {
+				scratch.key = task.appendKey(scratch.key[:0], index)
+				if hash := s.active.PrefetchSlot(scratch.key); depth == 5 {
+					s.active.PrefetchEntry(hash)
+				}
+			}
+		}
+	}
+}
