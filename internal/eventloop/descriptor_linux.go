@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/dorellpay/onelog/internal/network"
-	"github.com/dorellpay/onelog/internal/prefetch"
 )
 
 // errWouldBlock is a temporary net.Error, which crypto/tls does not keep.
@@ -143,7 +142,6 @@ type pollDriver struct {
 	poller *poller
 	// connection is the top of the stack.
 	connection net.Conn
-	bottom     *network.Socket
 	// isBlocked is set while output waits for the peer to read.
 	isBlocked  atomic.Bool
 	isReleased atomic.Bool
@@ -171,23 +169,13 @@ func (l *Loop) newDriver(s *Socket, connection net.Conn) (driver, error) {
 		}
 		l.poller.Store(p)
 	}
-	d := &pollDriver{socket: s, poller: l.poller.Load(), connection: connection, bottom: bottom}
+	d := &pollDriver{socket: s, poller: l.poller.Load(), connection: connection}
 	// The runtime's poller would wake a thread for each event of the original descriptor.
 	err := bottom.Redirect(d, func(fd uintptr) (err error) {
 		d.fd, err = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0)
 		return os.NewSyscallError("fcntl", err)
 	})
 	return d, err
-}
-
-// Prefetch implements prefetch.Loader.
-func (d *pollDriver) Prefetch(depth int) {
-	switch depth {
-	case 0:
-		prefetch.LoadValue(d)
-	case 1:
-		prefetch.LoadValue(d.bottom)
-	}
 }
 
 func (d *pollDriver) write(data []byte) {

@@ -12,7 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/prefetch"
 	"github.com/dorellpay/onelog/internal/wakeup"
 )
 
@@ -207,11 +206,7 @@ func (l *Loop) serveNotified() {
 	sockets := l.notified
 	l.notified = l.spare[:0]
 	l.hasNotified.Store(false)
-	hasColdSockets := len(l.sockets) >= minColdSocketCount
 	l.mutex.Unlock()
-	if hasColdSockets {
-		prefetch.LoadBatch(sockets, socketDepthCount, (*Socket).prefetchState)
-	}
 	for _, s := range sockets {
 		s.isNotified.Store(false)
 		s.serveNotification()

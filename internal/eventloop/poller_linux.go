@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/dorellpay/onelog/internal/prefetch"
 )
 
 const (
@@ -89,9 +87,6 @@ func (p *poller) yieldIfDue() {
 }
 
 func (p *poller) dispatchEvents(count int) {
-	if len(p.drivers) >= minColdSocketCount {
-		p.prefetchSockets(count)
-	}
 	for _, event := range p.events[:count] {
 		if d := p.drivers[event.Fd]; d != nil {
 			d.handleEvents(event.Events)
@@ -99,17 +94,6 @@ func (p *poller) dispatchEvents(count int) {
 			p.writer.finishWrite(0)
 		}
 	}
-}
-
-func (p *poller) prefetchSockets(eventCount int) {
-	drivers := make([]*pollDriver, 0, maxEventCount)
-	for _, event := range p.events[:eventCount] {
-		if d := p.drivers[event.Fd]; d != nil {
-			prefetch.LoadValue(d)
-			drivers = append(drivers, d)
-		}
-	}
-	prefetch.LoadBatch(drivers, socketDepthCount, func(d *pollDriver, depth int) { d.socket.prefetchState(depth) })
 }
 
 func (p *poller) close() {

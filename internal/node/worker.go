@@ -275,7 +275,6 @@ func (w *worker) handleInput(input *inbox) {
 }
 
 func (w *worker) runTasks(input *inbox) {
-	w.prefetchTasks(input.tasks)
 	for _, job := range input.reads {
 		w.resumeTasks(job)
 	}
@@ -385,7 +384,6 @@ func (w *worker) processReplica(hosted *hostedReplica) {
 
 // produceOutput processes the replicas that had input, and sends all that they produced.
 func (w *worker) produceOutput() {
-	w.prefetchCommits()
 	for _, hosted := range w.dirty {
 		hosted.dirty = false
 		w.processReplica(hosted)
@@ -431,7 +429,6 @@ func (w *worker) deliverReplies() {
 	if len(w.replies) == 0 {
 		return
 	}
-	w.prefetchReplies()
 	var released [request.ClassCount]taskLoad
 	var servedCount uint64
 	for _, finished := range w.replies {

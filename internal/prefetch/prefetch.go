@@ -38,20 +38,3 @@ func LoadAhead[T any](remaining []T, depthCount int, load func(element T, depth 
 		}
 	}
 }
-
-// maxBatchCount bounds the elements of one LoadBatch, whose memory must stay in the cache until it is used.
-const maxBatchCount = 64
-
-// LoadBatch calls load for the first elements with each depth below depthCount. A call
-// prefetches what is depth pointers away from its element, and reads only what earlier depths have named.
-func LoadBatch[T any](elements []T, depthCount int, load func(element T, depth int)) {
-	elements = elements[:min(len(elements), maxBatchCount)]
-	for depth := range depthCount {
-		for _, element := range elements {
-			load(element, depth)
-		}
-	}
-}
-
-// Loader is an element of LoadBatch that is behind an interface.
-type Loader interface{ Prefetch(depth int) }

@@ -2,14 +2,12 @@ package servercmd
 
 import (
 	"cmp"
-	"reflect"
 	"runtime/debug"
 	"runtime/metrics"
 	"slices"
 	"time"
 	"unsafe"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -45,23 +43,6 @@ func AdviseHugePages(size int64) {
 	debug.FreeOSMemory()
 	slices.SortFunc(ranges, func(a, b addressRange) int { return cmp.Compare(a.start, b.start) })
 	go populateHeap(ranges)
-	go collapseCode()
-}
-
-// collapseCode maps the executable's code with huge pages of the page cache, which processes share.
-// A kernel or a file system without them refuses, which costs only speed. See journal/memory-latency.md.
-func collapseCode() {
-	process, err := procfs.Self()
-	if err != nil {
-		return
-	}
-	mappings, _ := process.ProcMaps()
-	address := reflect.ValueOf(collapseCode).Pointer()
-	for _, mapping := range mappings {
-		if mapping.StartAddr <= address && address < mapping.EndAddr {
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, mapping.StartAddr, mapping.EndAddr-mapping.StartAddr, unix.MADV_COLLAPSE)
-		}
-	}
 }
 
 // populateHeap takes the page faults of a growing heap, which would each stop an event loop
