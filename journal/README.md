@@ -77,6 +77,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | performance | [Large values](large-values.md) | current |
 | performance | [The load generator](load-generator.md) | current |
 | performance | [Driving the peers](peer-benchmarks.md) | current |
+| performance | [Event loops waited for the Go scheduler, not for the network](runnable-loops.md) | current |
 | performance | [The services workload](services-workload.md) | current |
 | performance | [A disk that is slow for all nodes moves no leader](slow-shared-disk.md) | current |
 | performance | [A node has more processors than event loops](spare-processors.md) | current |
@@ -133,6 +134,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | performance | [Double logging on real clusters](double-logging.md) | current |
 | performance | [The cost of unary gRPC and HTTP](interfaces.md) | current |
 | performance | [2,000 clients](many-clients.md) | current |
+| performance | [`services` on one host is bound by memory latency](memory-latency.md) | current |
 | performance | [OneLog against Dragonboat and etcd](peer-comparison.md) | current |
 | performance | [Scale and zone loss on separate machines](separate-machines.md) | current |
 | performance | [What bounds `services` on one host before its disk does](services-on-one-host.md) | current |
