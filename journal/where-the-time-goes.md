@@ -59,3 +59,7 @@ What the run found beyond that:
 | A zone cut off for 15 s | The longest write took 650 ms on the median generator, and 2.5 s on the worst |
 | The zone's return | Worse than its loss. The p99 was 1.4 to 2 s for 4 s while leaders moved back, and a few dozen flows per generator timed out. I guessed TCP's backoff, but the client already replaces a silent connection after 2.5 s. The 18,000 new TLS connections are the next guess; untraced |
 | All 45 processes killed, and started 2 s later | Nothing was lost. The p50 was normal 14 s after the restart. The data was on disks that keep unsynced writes, so this is no power loss. One generator stayed overloaded to the end |
+
+## Second table
+
+The question: did the changes that followed the first table remove these failures? They were tested only in models and on one host. This run also adds the steps that the first lacked: 20 minutes, a real power loss, and a backup with its restore.
