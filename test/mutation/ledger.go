@@ -50,6 +50,11 @@ var ledgerMutations = []mutation{
 		tests:        []testName{{"internal/testkit/sim", "TestPurge_KeepsItsBoundAfterAPowerLossAMoveAndASession"}},
 	},
 	{
+		name:         "purge_ignores_foreign_results",
+		replacements: []replacement{{"internal/kv/foreign_result.go", "if index > 0 && len(result.Value) > 0", "if false && len(result.Value) > 0"}},
+		tests:        []testName{{"internal/kv", "TestForeignResults_AreCountedAndMoveTheErasureEndToTheirLastExpiry"}},
+	},
+	{
 		name:         "purge_keeps_tables",
 		replacements: []replacement{{"internal/node/purge_host.go", "h.engine.Purge(ctx, keyspace.GetSpan(shard, h.shardCount))", "h.engine.CheckIntact(keyspace.GetSpan(shard, h.shardCount).Shard)"}},
 		tests:        []testName{{"internal/testkit/sim", "TestPurge_KeepsItsBoundAfterAPowerLossAMoveAndASession"}},
