@@ -44,4 +44,4 @@ it, and its clean half kept the file.
 The simulation of erasures under faults now searches all files for the erased values at its end. Three of the first 240 seeds found some: one removal of an obsolete table had failed, nothing
 repeated it, and the purge waited for that file until the node's next start, with all later rounds behind it. A staged table, a salvaged one and a log segment could stay likewise.
 
-The engine now remembers such paths. A purge repeats their removal, and fails if it cannot, so that the other shards go on. The log keeps such a segment in its list.
+The engine now remembers such paths. A purge repeats their removal, and fails if it cannot, so that the other shards go on. The log keeps such a segment in its list. With that, 195 fresh seeds left no value.
