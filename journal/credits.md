@@ -62,7 +62,7 @@ and 55% and 326 ms from 2,000. That tuning lowered the goodput with the p99. Its
 | Guess | What happened |
 |---|---|
 | End the credits when no client reports shed requests | A client without credit sends no batch. The credits ended while its backlog drained, again and again |
-| A fixed target suffices | After commits became 150 ms slow, the model's goodput was 19%. The target now rises if cuts only leave the node idle, for 95% |
+| A fixed target suffices | After commits became 150 ms slow, the model's goodput was 19%. A target that rose if cuts only left the node idle gave 95%, and was later replaced |
 | Any latency that cuts do not lower is no queue | A real run with 2,000 clients raised its target to 155 ms during the onset, and stayed overloaded. The node must also be idle |
 | On a busy host the lowest latency is the base | A run kept 42% at a target of 17 ms, with its worker idle for 35% of the time. Time in a node that is not busy is now discounted |
 | Add the requests of stalled shards to the first window | A flood's own backlog looked stalled, and a single client beside a failed shard got no credit at all. Requests now stop counting with age |
@@ -70,6 +70,58 @@ and 55% and 326 ms from 2,000. That tuning lowered the goodput with the p99. Its
 | Start at any surge with 100 ms of backlog | A closed loop then started under credits, and never left them |
 | Give flushes a normal priority at saturation | No gain in one pair of runs on a busy host |
 | The capacity is what a closed loop gets | It had inherited the credits of the preload, which made the goodput 100% by construction. The generator now waits for their end, and the scenario reports refusals in that phase |
+
+## Where the time goes
+
+The profiles are of the nodes' cores, for 3 s of the overload, on `c8084187`. The cores were 95 to 99% busy with any number of clients, and the generator used 3 to 10 of 27 cores. No run of 2,000 clients
+was limited by refusals, credit frames or idleness.
+
+| Load | Writes/s | Sockets and decoding | Worker and flushes | µs per write, for each |
+|---|---|---|---|---|
+| 2,000 clients that retry, closed loop | 133,000 | 39% | 53% | 15 and 20 |
+| The same under credits | 75,000 | 46% | 46% | 31 and 31 |
+| 60 clients, closed loop | 148,000 | 23% | 50% | 8 and 17 |
+| The same under credits | 132,000 | 27% | 57% | 10 and 22 |
+
+**Short queues had made the batches small,** both the messages of clients and the entries of shards. And **the tail came from throttling:** a flush needs 14 to 25% of the core, and a thread of low priority gets under 10% of a full one.
+
+These runs had `--warmup 2s --baseline 1s --duration 7s`, two at a time on 32 cores, and a target of 30 ms unless it is given. Each is one run, and the capacity of one build varied from 96,000 to 165,000 writes/s.
+
+| Clients | Change | Goodput | p50 and p99, ms | µs per write, and in the closed loop | Waits for throttling |
+|---|---|---|---|---|---|
+| 1 | None | 85% | 36, 244 | 26, 22 | 404 |
+| 1 | Flushes at normal priority | 103% | 39, 115 | 23, 23 | 0 |
+| 1 | The worker takes tasks every 15 ms | 121% | 44, 205 | 17, 20 | 941 |
+| 1 | Both, and four processors of the runtime | 101% | 41, 116 | 20, 21 | 0 |
+| 60 | None | 108% | 48, 185 | 47, 50 | 33 |
+| 60 | Tasks every 15 ms | 113% | 42, 120 | 45, 51 | 0 |
+| 60 | That, and normal priority | 116% | 46, 118 | 36, 43 | 0 |
+| 60 | A client fills its batch for up to 15 ms | 150% | 63, 569 | 19, 30 | 882 |
+| 60 | That, tasks every 10 ms, target 25 ms | 128% | 46, 146 | 28, 37 | 133 |
+| 2,000 | None | 78% | 47, 161 | 70, 54 | 0 |
+| 2,000 | Tasks every 15 ms | 83% | 65, 383 | 62, 52 | 0 |
+| 2,000 | That, three credits between pauses, batches of 20 ms, target 25 ms | 100% | 56, 178 | 54, 56 | 0 |
+| 2,000 | Four credits, batches of 30 ms, four processors, normal priority | 101% | 109, 696 | 48, 51 | 0 |
+
+Taken: tasks and batches every 10 ms, normal priority at a utilization of 90%, and a target of 25 ms. Three credits between pauses were not. They make a round three times as long, the mock node with
+500 clients then had a p99 of 392 ms, and one real run still shed 5 s after the overload. The change was `max(window, 3)` credits, and a pause that each response extends by `target * (1/window - 1/3)`.
+
+In three of these runs one node had raised its target to about 57 ms, after a single slow round with few requests. That now takes 600 ms of such rounds.
+
+## What separate machines showed
+
+| Finding | Cause | Change |
+|---|---|---|
+| A node served 10 to 100 requests/s for 70 s, with a worker that was 25% busy | Commits took longer than the target, so the window fell to its minimum. The escape for an idle node needed further cuts | A latency counts with the tenth power of the utilization, and not with under 32 requests in progress. The model with 10 clients went from 19% to 87% on an idle node, and from 0% to 27% on a busy one |
+| A node with saturated table readers refused 500,000 requests/s | Probably a target above the 500 ms at which the node refuses. Each refusal returns its credit at once | Such a refusal pauses the client, and readers and client loops count as utilization. The model's refusals fell from 125,000 to under 2,000 |
+| Clients shed 1% of a load that the fleet could serve | The jitter of the network exceeded the target | The same weighting by utilization |
+
+The first of these nodes also got full batches from clients that should have had one credit. Repeats with an unknown outcome, which are never shed, would explain that. It was not traced.
+
+**The cost:** an overload that is bound by the log's disk, with idle cores, now has a mean latency of up to 333 ms, instead of 57.
+
+**Wrong guesses.** A least window of 64 requests times the largest client's share gave 500 clients a p99 of 101 ms, because that share is a noisy maximum. Counting late refusals as slow results
+left two thirds of them. And `transfer-hot --rate 0` with 65,536 in flight does not wait for seconds: its generator repeats refused calls, and measures from the first attempt. On five busy nodes its p99 was 14 s, and that of the last attempts 93 ms.
 
 ## HTTP callers that retry
 

@@ -27,3 +27,14 @@ A simulation with 400 stalled requests of 24 KiB per second, beside 100 healthy 
 A step that is still unanswered keeps the decoded batch of its refused transaction for up to 1 s, without a charge. The budget of calls bounds their number.
 
 The expected latency is now at most four times that of the latest results, and a client gets one further credit for each waiting request.
+
+## Calls whose home has failed
+
+An independent check by a model then killed two of six nodes, under 6,000 transfers/s from one Go client, of which half had their home in a failed shard. Its 500 calls/s to healthy shards got no answer for over 5 s.
+
+| Cause | Change | Healthy calls afterwards, one run each |
+|---|---|---|
+| The client relayed the held calls through a healthy node, whose connection they filled | A stream's request is not forwarded to a shard without a leader while the connection has over half of its share | No stall, but all were shed for 2 to 3 s, in both of two runs |
+| Those calls kept the credits of the node that they had last tried | A Go call returns its credit once its shard has no usable leader, or it has failed once | No failure, at most 129 ms |
+
+`fb77374e` had tried half of the second change, and was removed for lack of a gain. That half is now back in the other three libraries, which were not measured.

@@ -218,3 +218,28 @@ func TestConcurrentCalls_AreBatchedAndShedOnRequest(t *testing.T) {
 		d.requireValue(fmt.Sprint(appliedCount.Load()), current.name)
 	})
 }
+
+func TestCall_ThatRetriesForAFailedShardHoldsNoCredit(t *testing.T) {
+	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ShardCount: 1})
+	runForEachLibrary(t, func(t *testing.T, current library) {
+		to := newTarget(cluster).addProxies(t)
+		d := current.startDriver(t, to)
+		to.proxies.setBatchEditor(func(batch *onelogv1.ResponseBatch) { batch.CreditCount = 1 })
+		d.requireApplied(newGet("connected"))
+		var attemptCount atomic.Int64
+		to.proxies.setActions(func(attempt *onelogv1.Request) action {
+			if string(attempt.Operations[0].Key) != "blocked" {
+				return action{}
+			}
+			attemptCount.Add(1)
+			return action{answer: request.NewRefusal(0, request.NewRefusalError(request.ReasonParticipantFailed, "injected"))}
+		})
+		var group sync.WaitGroup
+		defer group.Wait()
+		defer to.proxies.clearActions()
+		group.Go(func() { assert.Equal(t, request.Applied, d.execute(newRequest(newIncrement("blocked", 1))).Outcome) })
+		devtest.WaitUntil(t, "the call retries", func() bool { return attemptCount.Load() > 2 })
+		response := d.execute(newRequest(newIncrement(current.name, 1)))
+		require.Equal(t, request.Applied, response.Outcome, "%v", response)
+	})
+}

@@ -124,4 +124,12 @@ export class Call {
       fields.retryTimeEpoch = shard.timeEpoch;
     }
   }
+
+  /** Precedes the first retry or the end. A call that retries for a failed shard must not exclude the other shards. */
+  releaseCredit(): void {
+    if (this.credits) {
+      this.credits.callCount--;
+      this.credits = undefined;
+    }
+  }
 }

@@ -75,7 +75,7 @@ export class Connection {
     this.#socket.on("error", (error) => this.close(describeError(error))).on("end", () => this.close("the node has closed the connection"));
   }
 
-  /** Reports whether a new call has no credit, and counts it. Otherwise it takes one until it finishes. */
+  /** Reports whether a new call has no credit, and counts it. Otherwise it takes one until it finishes or retries. */
   shedCall(call: Call): boolean {
     const kind = call.kind === "write" && this.#hotCredits.count > 0 && call.slot === this.#hotSlot ? "hot" : call.kind;
     const credits = kind === "hot" ? this.#hotCredits : this.#credits;

@@ -275,6 +275,7 @@ export class Router implements Listener {
         [shard.leaderId, shard.isLeaderless] = [this.#getNextReplica(shard, nodeId, now), true];
       }
     }
+    call.releaseCredit();
     call.lastError = failure;
     if (++call.failureCount <= 2) {
       this.#sendAttempt(call, now);
@@ -313,9 +314,7 @@ export class Router implements Listener {
   #finishCall(call: Call, response: kv.Response): void {
     this.#calls.delete(call);
     this.#outstandingSize -= call.encoded.length + CALL_OVERHEAD;
-    if (call.credits) {
-      call.credits.callCount--;
-    }
+    call.releaseCredit();
     if (call.sequence > 0) {
       call.shard.releaseSequence(call.sequence);
     }

@@ -83,6 +83,12 @@ class Call:
         self.sequence = self.request_id = self.term = 0
         self.failure_count = self.overload_count = self.renewal_count = 0
 
+    def release_credit(self) -> None:
+        """Precedes the first retry or the end. A call that retries for a failed shard must not exclude the other shards."""
+        if self.credits:
+            self.credits.call_count -= 1
+            self.credits = None
+
     def get_age(self, now: float) -> float:
         """Only the wall clock shows a suspension of the machine."""
         return max(now - self.start_time, time.time() - self.wall_start_time)

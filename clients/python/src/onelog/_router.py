@@ -236,6 +236,7 @@ class Router:
             elif shard.leader_id == node_id:
                 self._is_routing_stale |= shard.is_leaderless
                 shard.leader_id, shard.is_leaderless = self._get_next_replica(shard, node_id, now), True
+        call.release_credit()
         call.last_error, call.failure_count = error, call.failure_count + 1
         if call.failure_count <= 2:
             self._send_attempt(call, now)
@@ -266,8 +267,7 @@ class Router:
     def _finish_call(self, call: Call, response: kv.Response) -> None:
         self._calls.remove(call)
         self._outstanding_size -= call.size + _CALL_OVERHEAD
-        if call.credits:
-            call.credits.call_count -= 1
+        call.release_credit()
         if call.sequence:
             call.shard.release_sequence(call.sequence)
         call.on_done(response)

@@ -26,7 +26,7 @@ final class Call {
   private final long wallStartTime = System.currentTimeMillis();
 
   Connection connection;
-  /** Null, or counts the call until it finishes. */
+  /** Null, or counts the call until it finishes or retries. */
   Credits credits;
   Kv.Error lastError = Kv.Error.getDefaultInstance();
   /** Set once an attempt of a write may have taken effect without a known result. */
@@ -83,5 +83,13 @@ final class Call {
   Kv.Request createAttempt(long now) {
     request.setCallAgeMs(hasKey ? (int) Math.min(getAge(now), 0xFFFFFFFFL) : 0);
     return request.setTimeoutMs((int) Math.max(deadline - now, 1)).build();
+  }
+
+  /** Precedes the first retry or the end. A call that retries for a failed shard must not exclude the other shards. */
+  void releaseCredit() {
+    if (credits != null) {
+      credits.callCount--;
+      credits = null;
+    }
   }
 }

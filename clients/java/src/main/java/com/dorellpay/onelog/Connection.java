@@ -62,7 +62,7 @@ final class Connection {
     Timing.startThread("writer", this::writeFrames);
   }
 
-  /** Reports whether a new call has no credit, and counts it. Otherwise it takes one until it finishes. */
+  /** Reports whether a new call has no credit, and counts it. Otherwise it takes one until it finishes or retries. */
   boolean shedCall(Call call) {
     int kind = call.kind == Call.WRITE && hotCredits.count > 0 && call.slot == hotSlot ? HOT : call.kind;
     Credits selected = kind == HOT ? hotCredits : credits;

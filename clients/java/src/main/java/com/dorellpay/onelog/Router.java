@@ -322,6 +322,7 @@ final class Router {
         shard.isLeaderless = true;
       }
     }
+    call.releaseCredit();
     call.lastError = error;
     if (++call.failureCount <= 2) {
       sendAttempt(call, now);
@@ -365,9 +366,7 @@ final class Router {
   private void finishCall(Call call, Kv.Response response) {
     calls.remove(call);
     outstandingSize -= call.size + CALL_OVERHEAD;
-    if (call.credits != null) {
-      call.credits.callCount--;
-    }
+    call.releaseCredit();
     if (call.request.hasSession()) {
       call.shard.releaseSequence(call.request.getSessionOrBuilder().getSequence());
     }
