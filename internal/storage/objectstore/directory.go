@@ -24,24 +24,16 @@ type directoryStore struct {
 	root string
 }
 
-// writebackSize bytes of an object are written to the device at a time. A log on the same device would wait for all of a larger write.
-const writebackSize = 512 << 10
-
 // fileWriter copies its argument, which vfs.File.Write may modify.
 type fileWriter struct {
 	file   vfs.File
 	buffer []byte
 }
 
-func (w *fileWriter) Write(data []byte) (totalSize int, _ error) {
-	for part := range slices.Chunk(data, writebackSize) {
-		w.buffer = append(w.buffer[:0], part...)
-		size, err := w.file.Write(w.buffer)
-		if totalSize += size; err != nil {
-			return totalSize, retry.MarkPermanent(err)
-		}
-	}
-	return totalSize, nil
+func (w *fileWriter) Write(data []byte) (int, error) {
+	w.buffer = append(w.buffer[:0], data...)
+	size, err := w.file.Write(w.buffer)
+	return size, retry.MarkPermanent(err)
 }
 
 // createFile writes a temporary file, whose name no other process has, and lets publish give it the object's name.
@@ -57,7 +49,6 @@ func (d directoryStore) createFile(name string, write func(io.Writer) error, pub
 	if err != nil {
 		return retry.MarkPermanent(err)
 	}
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writebackSize, NoSyncOnClose: true})
 	if err = write(&fileWriter{file: file}); err != nil {
 		_ = file.Close()
 	} else if err = retry.MarkPermanent(errors.Join(file.Sync(), file.Close())); err == nil {
