@@ -129,6 +129,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | overload | [Reproducing the failures under overload](overload-reproduction.md) | current |
 | performance | [The baseline](baseline.md) | current |
 | performance | [What the fixes of format version 4 cost](cost-of-format-4.md) | current |
+| performance | [What a consumer and the archive cost](cost-of-log-readers.md) | current |
 | performance | [What the seams, the fixes and the admission controller cost](cost-of-the-seams.md) | current |
 | performance | [Data beyond memory](data-size.md) | current |
 | performance | [Double logging on real clusters](double-logging.md) | current |
@@ -171,6 +172,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 
 | Area | Entry | Status |
 |---|---|---|
+| backup | [An archive records its end, and a manifest has one successor](archive-end-and-manifest-chain.md) | current |
 | backup | [`backup`, `export` and `verify` failed although every shard served](commands-under-faults.md) | current |
 | backup | [An export had an expiry that no import accepts](export-beyond-year-9999.md) | current |
 | backup | [An import skipped the lines that a recovery had lost](import-across-recovery.md) | current |
