@@ -108,6 +108,28 @@ Taken: tasks and batches every 10 ms, normal priority at a utilization of 90%, a
 
 In three of these runs one node had raised its target to about 57 ms, after a single slow round with few requests. That now takes 600 ms of such rounds.
 
+### The result, and what stands in the way
+
+These are runs of `8780305b` with the flags of `bench/overload.sh`. Those with 1 or 60 clients and no retries, and those over HTTP, ran two at a time on 16 cores each. All were verified, with no unknown outcome, no election, and no error 5 s after the overload.
+
+| Callers | Capacity, writes/s | Goodput | p50 and p99, ms | Longest wait, ms | Goodput and p99 of `c8084187` on such a host |
+|---|---|---|---|---|---|
+| 1, two runs | 218,000; 123,000 | 95%; 155% | 40, 128; 36, 228 | 697; 692 | 97%, 120 |
+| 60, two runs | 159,000; 111,000 with refusals | 99%; 184% | 49, 146; 49, 156 | 411; 450 | 89%, 78 |
+| 60 that retry | 131,000 | 132% | 58, 131 | 300 | No valid run |
+| 2,000 | 99,000 | 81% | 46, 162 | 636 | 65%, 426; and 104%, 194 of a capacity with refusals |
+| 2,000 that retry | 99,000 | 69% | 57, 172 | 524 | 56%, 133 |
+| HTTP | 24,000 with refusals | 107% | 38, 135 | 878 | Not run |
+| HTTP that retry | 24,000 with refusals | 103% | 41, 635 | 1,943 | 112%, 606 |
+
+**No kind of caller meets the p99 of 100 ms, and 2,000 clients miss the goodput.** With 60 clients these changes bought goodput with latency. With 2,000 the rate hardly rose: their share did because that day's capacity was lower.
+
+- The cores of the runs with 60 clients were 91 to 95% busy, where the weighting by utilization already raises the target by up to half. Their p50 is twice the target.
+- A worker's cycles take over 20 ms about seven times per second, and up to 180 ms, because it shares one core and two processors of the runtime with the flushes, the collector and a client loop.
+  With four processors one run had under two per second, of at most 37 ms. But `GOMAXPROCS` is what enforces `--cpus`.
+- 2,000 clients send one request per message, and the sockets then take half of the core.
+- A closed loop still fell under credits in one of seven measurements with Go clients, at 111,000 writes/s against 131,000 to 159,000.
+
 ## What separate machines showed
 
 | Finding | Cause | Change |
