@@ -64,10 +64,16 @@ var combinedFaults = []struct {
 	inject func(*faultyCluster)
 }{
 	{"kills and a pause", func(c *faultyCluster) {
-		majority, _ := c.chooseReplicas()
+		var majority []uint32
+		window := faultWindow{progressRule: ruleOtherShardsProgress}
+		for attempt := 0; !slices.ContainsFunc(c.placement, func(replicas []uint32) bool { return window.hasMajority(replicas, 0) }); attempt++ {
+			require.Less(c.t, attempt, 100, "no shard outlasts another's loss of its majority: raise -promises.nodes")
+			majority, _ = c.chooseReplicas()
+			window.groups = [][]uint32{c.listOtherNodes(majority...)}
+		}
 		c.applyToNodes(c.Pause, majority[0])
 		c.applyToNodes(c.Kill, majority[1:]...)
-		c.holdWindow(faultWindow{groups: [][]uint32{c.listOtherNodes(majority...)}, progressRule: ruleOtherShardsProgress})
+		c.holdWindow(window)
 	}},
 	{"three partitions", func(c *faultyCluster) {
 		majority, minority := c.chooseReplicas()

@@ -31,7 +31,7 @@ const namespaceVariable = "PROMISES_IN_NAMESPACE"
 var (
 	promiseRoundCount   = flag.Int("promises.rounds", 0, "how often TestPromises injects each fault; 0 skips the test")
 	promiseSeed         = flag.Uint64("promises.seed", 0, "the seed of the order and the nodes of the faults; 0 means a random one")
-	promiseNodeCount    = flag.Int("promises.nodes", 7, "the number of nodes")
+	promiseNodeCount    = flag.Int("promises.nodes", 7, "the number of nodes, above -promises.replicas")
 	promiseReplicaCount = flag.Int("promises.replicas", 5, "the number of replicas per shard")
 	promiseFaultPattern = flag.String("promises.faults", "", "a regular expression that selects faults by name")
 )
