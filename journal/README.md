@@ -154,6 +154,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | api | [A check of statements, on_expiry, cuts and admission](check-of-statements-and-cuts.md) | current |
 | retries | [A repeat that the network holds beyond its retention ends as unknown](repeat-dated-on-arrival.md) | current |
 | storage | [An independent check of runs, erasure, upgrades and recover](check-of-runs-erasure-and-upgrade.md) | current |
+| testing | [A check of all promises, through every client](check-of-all-promises.md) | current |
 | testing | [An independent check of direct calls, reservations and credits](check-of-direct-calls-and-credits.md) | current |
 | testing | [Check of detached reads, pushed routing, revocation and CSV](check-of-reads-routing-revocation-and-import.md) | current |
 | testing | [A check of the fixes for recovery, clocks, identity and the upgrade](check-of-the-loss-fixes.md) | current |
