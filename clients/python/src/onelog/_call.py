@@ -84,7 +84,7 @@ class Call:
         self.failure_count = self.overload_count = self.renewal_count = 0
 
     def release_credit(self) -> None:
-        """Precedes the first retry or the end. A call that retries for a failed shard must not exclude the other shards."""
+        """Precedes the first retry or the end. A call that retries for a failed shard must not block other shards."""
         if self.credits:
             self.credits.call_count -= 1
             self.credits = None

@@ -93,7 +93,7 @@ class Connection(asyncio.Protocol):
         self._schedule_flush()
 
     def shed_call(self, call: Call, now: float) -> bool:
-        """Reports whether a new call has no credit, and counts it. Otherwise it takes one until it finishes or retries."""
+        """Reports whether a new call has no credit, and counts it. Otherwise it holds one until it ends or retries."""
         kind = 1 if call.is_read else 2 if self._hot_credits.count and call.slot == self._hot_slot else 0
         credits = self._hot_credits if kind == 2 else self._credits
         if credits.is_exhausted(now) and (self.sent or now - self._receive_time <= _CREDIT_LIFETIME):
