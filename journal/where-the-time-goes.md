@@ -88,7 +88,7 @@ Five generators had about 145,000 refusals each and no timeout. The other five h
 
 | Case | Result |
 |---|---|
-| The preload | **It failed again,** on all ten generators, at 33 to 83%. I saw no node stay at its minimum of credits. But the throughput fell from 210,000 to 50,000 transactions/s once followers left the 2 GiB of log and needed snapshots, and single requests were refused for two minutes. The controller also began to swap 30 shards then. With a timeout of 15 minutes, the last 660 million keys took 255 s on the first generator, 279 s on the median one and 289 s on the last |
+| The preload | **It failed again,** on all ten generators, at 33 to 83%. One throttled node with busy cores served 70 to 700 requests/s for 30 s. Later the fleet fell from 210,000 to 50,000 transactions/s, while followers left the 2 GiB of log and needed snapshots, and single requests were refused for two minutes. The controller also began to swap 30 shards then. With a timeout of 15 minutes, the last 660 million keys took 255 s on the first generator, 279 s on the median one and 289 s on the last |
 | Trials of one leader | The controller concentrated copysets three times under the load, and had spread them again 8 to 57 s later. The first trial took seven copysets at once, and cost a seventh of that minute's writes. A machine with 4 vCPUs cannot lead a copyset for 2,000 TLS clients here |
 | A zone cut off for 15 s | The longest write took 760 ms on the median generator. The worst one had timeouts before the cut too |
 | The zone's return | A few calls of every generator waited for up to 8 s |
