@@ -168,6 +168,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | testing | [Simulation seeds: exact replay, and the seeds that have failed](simulation-seeds.md) | current |
 | testing | [Two failures in 2,500 fresh fault seeds](two-failed-fault-seeds.md) | superseded by [snapshot-loop-and-missing-audit](snapshot-loop-and-missing-audit.md) |
 | testing | [The test of a repeated vote intercepted another sync](vote-test-intercepts-other-sync.md) | current |
+| upgrade | [The release beside the previous one: speed, upgrades and old data](check-of-the-release.md) | current |
 
 ## Bugs
 
