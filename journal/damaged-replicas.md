@@ -41,10 +41,9 @@ snapshot. A mutation that resets that log instead loses an acknowledged write in
 The damage is stored as file names, not as a flag per shard. A name stops counting when its table is gone, so no step has to clear it, and an old iterator that meets the
 replaced table marks nothing.
 
-An open defect: `Reader.Get` remembers a failed lookup even if the damaged table belongs to another shard. Pebble reads the filter of the table that its iterator has open, even
-for a key below that table. In fault seed 9802234, a damaged filter of the metadata group thus failed a lookup of shard 1. The group's repair took 6 ms and cleared only its own
+A failed lookup is remembered only if the damaged table belongs to the key's shard. Pebble reads the filter of the table that its iterator has open, even for a key below
+that table. In fault seed 9802234, a damaged filter of the metadata group thus failed a lookup of shard 1 on its leader. The group's repair took 6 ms and cleared only its own
 keys, so that key stayed unreadable for the remaining 120 s. The first guess, that any lookup above a shard's last key opens the next table, was wrong: an earlier call must have opened it.
-The seed passes if only damage of the key's own shard is remembered. That change had not completed the engine's tests when this was written.
 
 Blocking the failed compaction, so that Pebble picks others, was rejected: it would pin a version, and with it every obsolete table of the node.
 

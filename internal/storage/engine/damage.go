@@ -79,9 +79,8 @@ func (e *Engine) hasDamagedTable(owner *shard) bool {
 	return slices.Contains(slices.Collect(maps.Values(e.damage.tables)), owner)
 }
 
-// recordDamagedTable returns the table's shard, or nil if the table has keys of several.
-// Pebble cannot excise a part of a table that it cannot read. The caller may hold Pebble's mutex.
-func (e *Engine) recordDamagedTable(info *pebble.DataCorruptionInfo) *shard {
+// findDamagedShard returns the table's shard, or nil if the table has keys of several.
+func (e *Engine) findDamagedShard(info *pebble.DataCorruptionInfo) *shard {
 	if info == nil {
 		return nil
 	}
@@ -89,7 +88,16 @@ func (e *Engine) recordDamagedTable(info *pebble.DataCorruptionInfo) *shard {
 	if owner == nil || info.Bounds.End.IsUpperBoundFor(bytes.Compare, owner.span.End) {
 		return nil
 	}
-	e.addDamagedTable(owner, e.fs.PathBase(info.Path), info.Details)
+	return owner
+}
+
+// recordDamagedTable returns the result of findDamagedShard.
+// Pebble cannot excise a part of a table that it cannot read. The caller may hold Pebble's mutex.
+func (e *Engine) recordDamagedTable(info *pebble.DataCorruptionInfo) *shard {
+	owner := e.findDamagedShard(info)
+	if owner != nil {
+		e.addDamagedTable(owner, e.fs.PathBase(info.Path), info.Details)
+	}
 	return owner
 }
 

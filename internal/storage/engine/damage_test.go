@@ -3,6 +3,7 @@ package engine
 import (
 	"context"
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -129,6 +130,47 @@ func TestDamage_DoesNotReturnWhenAnOlderViewReadsTheReplacedTable(t *testing.T) 
 		require.ErrorIs(t, err, ErrDamaged)
 		synctest.Wait()
 		require.Empty(t, d.GetDamage())
+	})
+}
+
+// A lookup reads the filter of the next shard's table if an earlier call of its reader has opened that table.
+func TestDamage_OfAnotherShardFailsNoLookupAfterItsRepair(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := &damagedEngine{t: t, device: simdisk.New(1)}
+		d.reopen()
+		defer func() { require.NoError(t, d.Close()) }()
+		// Without a key filter, each lookup after a miss uses the iterator.
+		d.findShard(testSpans[0].Start).missBudget.Store(math.MaxInt32)
+		lookUpAbsentKey := func() error {
+			reader, err := d.NewReader()
+			require.NoError(t, err)
+			defer reader.Close()
+			key := makeKey(testSpans[0], 0)
+			if _, err := reader.FindFirstKey(key, makeKey(testSpans[0], 1)); err != nil {
+				return err
+			}
+			value, err := reader.Get(key)
+			require.Nil(t, value)
+			return err
+		}
+		d.models[1] = d.models[1].applyRecords(makeRecords(testSpans[1], 0, 2, 0), 1)
+		failureCount := 0
+		for offset := int64(0); offset < 512; offset += 32 {
+			require.NoError(t, installModel(d.Engine, testSpans[1], d.models[1]))
+			synctest.Wait()
+			for _, file := range d.device.ListFiles() {
+				if isTable(file.Path) && offset < file.Size {
+					require.NoError(t, d.device.FlipBit(file.Path, 8*offset))
+				}
+			}
+			if err := lookUpAbsentKey(); err != nil {
+				require.ErrorIs(t, err, ErrDamaged)
+				failureCount++
+			}
+			require.NoError(t, installModel(d.Engine, testSpans[1], d.models[1]))
+			require.NoError(t, lookUpAbsentKey(), "offset %d", offset)
+		}
+		require.Positive(t, failureCount)
 	})
 }
 

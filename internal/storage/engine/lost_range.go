@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"maps"
 	"strconv"
@@ -28,8 +27,6 @@ const (
 	// salvageDirectory has a directory for each shard with lost ranges, with their tables and filters.
 	salvageDirectory = "salvaged"
 )
-
-var errLostRange = errors.New("are lost")
 
 func (e *Engine) getLostRanges(shardID uint32) []keyRange {
 	e.mutex.Lock()
@@ -65,7 +62,7 @@ func (p *pinnedIterator) findLostRange(key []byte) (found *keyRange) {
 
 // newLostRangeError names no key, because it reaches clients that may have no permission for those of the range.
 func newLostRangeError(lost *keyRange) error {
-	return fmt.Errorf("%w: records in slots %d to %d %w", ErrDamaged, binary.BigEndian.Uint16(lost.first), binary.BigEndian.Uint16(lost.last), errLostRange)
+	return fmt.Errorf("%w: records in slots %d to %d are lost", ErrDamaged, binary.BigEndian.Uint16(lost.first), binary.BigEndian.Uint16(lost.last))
 }
 
 func appendLostRanges(buffer []byte, ranges []keyRange) []byte {

@@ -106,7 +106,13 @@ func (r *Reader) Get(key []byte) ([]byte, error) {
 		return nil, err
 	}
 	value, err := r.findRecord(shard, key)
-	if err = r.engine.checkError(err); errors.Is(err, ErrDamaged) && shard != nil && !errors.Is(err, errLostRange) {
+	if err == nil {
+		return value, nil
+	}
+	// A lookup can also fail in another shard's table that the iterator has open.
+	// That shard's repair does not clear this shard's unreadableKeys.
+	isShardDamaged := shard != nil && r.engine.findDamagedShard(pebble.ExtractDataCorruptionInfo(err)) == shard
+	if err = r.engine.checkError(err); isShardDamaged {
 		r.engine.addUnreadableKey(shard, key, r.generation, err)
 	}
 	return value, err
