@@ -54,3 +54,8 @@ The README, the tutorial and the Go examples except those for PostgreSQL and und
 The first example of each library's page ran. Python and Java used Debian's packages, because PyPI and Maven Central were not available.
 
 `import` read 96 variants of a CSV and a JSON Lines file, such as other encodings, delimiters and headers. It misread none. It rejected 20, such as those with CR line ends or an unknown column.
+
+## Fault seeds
+
+Seeds 9800001 to 9806423 ran on `876f3973`, of the 20,000 that were planned. One failed: in 9802234 a key stayed unreadable after [another shard's repair](damaged-replicas.md), without a loss or a wrong answer.
+Its fix is the only change to the product since the checks above.
