@@ -35,8 +35,9 @@ Each cell lists the runs in order. Every run of OneLog and Dragonboat that gave 
 - **The new commit gave no report from 2,000 clients.** Each run ended after 67 s, and its error output was discarded. `bench` fails after a minute if its clients need more descriptors than the limit.
   They need 36,000 since a client also connects to one follower, and this image allows 20,000. That cause is inferred from the code and the time. The trial with 20 clients could not show it.
 - **Reads at saturation have regressed to a third.** `read-only` on five nodes made 699,000 reads/s in one run, against [1.7 to 1.8 million](earlier-figures.md) in an earlier version. Three alternating runs on
-  another host then gave 1,534,000, 2,193,000 and 1,658,000 for the old commit, on 10 to 12 server cores, and 532,000, 571,000 and 551,000 for the new one, on 2.9. The CPU time per read has not risen, so my guess is that the
-  leaders no longer spread under this load, at least within its 8 s. It was found after the code was frozen, and is neither traced nor fixed.
+  another host then gave 1,534,000, 2,193,000 and 1,658,000 for the old commit, on 10 to 12 server cores, and 532,000, 571,000 and 551,000 for the new one, on 2.9. The CPU time per read has not risen, and the
+  leaders no longer spread: after 24 s on a third host, one node still led all 167 shards, with its workers half idle. My guess is that the client's one connection is the limit, which the controller does not count as saturation.
+  It was found after the code was frozen, and is not fixed.
 
 ## Upgrades and old data
 
