@@ -38,6 +38,15 @@ func TestClusterID_IsNotCalledWrongBeforeTheNodeKnowsItsOwn(t *testing.T) {
 	})
 }
 
+func TestHTTP_RefusesAnHTTP10AppendWithoutContentLength(t *testing.T) {
+	runTest(t, func(t *testing.T, c *servertest.Cluster) {
+		const post = "POST /v1/append/%7Ba%7D/ HTTP/1.0\r\nHost: node1\r\nIdempotency-Key: entry\r\n"
+		require.Equal(t, http.StatusBadRequest, sendRawRequest(t, c, post+"Transfer-Encoding: chunked\r\n\r\n3\r\n100\r\n0\r\n\r\n"))
+		require.Empty(t, c.TakeWrites())
+		require.Equal(t, http.StatusOK, sendRawRequest(t, c, post+"Content-Length: 3\r\n\r\n100"))
+	})
+}
+
 func TestHTTP_RefusesAnHTTP10PutWithoutContentLength(t *testing.T) {
 	runTest(t, func(t *testing.T, c *servertest.Cluster) {
 		const put = "PUT /v1/kv/key HTTP/1.0\r\nHost: node1\r\n"

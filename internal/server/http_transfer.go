@@ -50,8 +50,8 @@ func readBody(ctx context.Context, w http.ResponseWriter, r *http.Request, route
 		return nil, request.NewTooLargeError("body size in bytes", int(r.ContentLength), int(route.maxBodySize))
 	}
 	// net/http ignores the Transfer-Encoding of such a request, and would report an empty body.
-	if r.Method == http.MethodPut && !r.ProtoAtLeast(1, 1) && r.Header["Content-Length"] == nil {
-		return nil, request.NewInvalidError("a PUT in %s requires Content-Length", r.Proto)
+	if route.maxBodySize > 0 && !r.ProtoAtLeast(1, 1) && r.Header["Content-Length"] == nil {
+		return nil, request.NewInvalidError("a %s in %s requires Content-Length", r.Method, r.Proto)
 	}
 	reader := bodyReader{unaryCall: call, request: r, controller: http.NewResponseController(w), route: route}
 	if r.ContentLength != 0 {
