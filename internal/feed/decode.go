@@ -76,7 +76,7 @@ func (b *batchBuilder) addChange(set *onelogv1.ChangeSet, key, encodedRecord []b
 	record, err := keyspace.DecodeRecord(encodedRecord)
 	change := appendMessage(&set.Changes)
 	change.Type, change.Key, change.Value = onelogv1.Change_TYPE_PUT, key, record.Value
-	change.Version, change.ExpiresAtMs = record.Version, kv.GetVisibleExpiry(record)
+	change.Version, change.ExpiresAtMs, change.HasOnExpiry = record.Version, kv.GetVisibleExpiry(record), len(record.Extension) > 0
 	if record.Version == 0 {
 		change.Type = onelogv1.Change_TYPE_DELETE
 	}

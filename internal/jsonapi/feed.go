@@ -71,6 +71,9 @@ func appendChange(line []byte, change *onelogv1.Change, expiryTime *timeFormatte
 	if change.ExpiresAtMs != 0 {
 		line = expiryTime.appendTime(append(line, `,"expires_at":`...), change.ExpiresAtMs)
 	}
+	if change.HasOnExpiry {
+		line = append(line, `,"has_on_expiry":true`...)
+	}
 	return append(line, '}')
 }
 

@@ -42,8 +42,9 @@ type framedConnection struct {
 	spare []*onelogv1.Response
 	// output is the part of a frame that the socket has not been given, and frame a reusable buffer.
 	output, frame []byte
-	// unsentNodeID is 0 after the first batch.
-	unsentNodeID uint32
+	// unsentNodeID and unsentNamespace are 0 after the first batch.
+	unsentNodeID    uint32
+	unsentNamespace uint64
 	// The charges are those of the frame that is being sent.
 	requestBytes, resultBytes int64
 	// outputTimer runs while isOutputBlocked, which is while the client has not taken a piece of output.
@@ -77,6 +78,7 @@ func (s *Server) newFramedConnection(socket *eventloop.Socket, c *connection, pr
 		streamReceiver: newStreamReceiver(messageReceiver{server: s, ctx: ctx, onWaiting: queue.requestPong}, queue, principal),
 		socket:         socket, cancel: cancel, stopWatching: context.AfterFunc(s.draining, socket.Notify),
 		inputTimer: c.newStallTimer(), outputTimer: c.newStallTimer(), unsentNodeID: s.config.GetNodeID(),
+		unsentNamespace: getSessionNamespace(principal),
 	}
 }
 
@@ -270,8 +272,8 @@ func (f *framedConnection) setOutputBlocked(isBlocked bool) {
 }
 
 func (f *framedConnection) encodeMessage() {
-	batch := onelogv1.ResponseBatch{Draining: f.queue.isDraining.Load(), NodeId: f.unsentNodeID}
-	f.unsentNodeID = 0
+	batch := onelogv1.ResponseBatch{Draining: f.queue.isDraining.Load(), NodeId: f.unsentNodeID, SessionNamespace: f.unsentNamespace}
+	f.unsentNodeID, f.unsentNamespace = 0, 0
 	f.server.addCredits(&batch, &f.queue.flows)
 	batch.Responses, f.requestBytes, f.resultBytes = f.taken.takeMessage()
 	f.resultBytes += f.server.addRouting(&batch, f.queue)

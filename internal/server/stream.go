@@ -47,10 +47,14 @@ func (k kvService) Stream(stream onelogv1.KV_StreamServer) error {
 	return cmp.Or(s.sendBatches(sender, queue, ready, failures), sender.waitUntilWritten())
 }
 
+// getSessionNamespace is equal for two principals if they share their sessions. It is not 0.
+func getSessionNamespace(principal *security.Principal) uint64 { return principal.BindClientID(1) }
+
 // sendBatches returns once the client has closed its side and has all responses.
 func (s *Server) sendBatches(sender *messageSender, queue *responseQueue, ready <-chan struct{}, failures <-chan error) error {
 	var responses []*onelogv1.Response
 	ctx, batch, draining := sender.stream.Context(), &onelogv1.ResponseBatch{NodeId: s.config.GetNodeID()}, s.draining.Done()
+	batch.SessionNamespace = getSessionNamespace(getPrincipal(ctx))
 	select {
 	case <-draining:
 		return status.Error(codes.Unavailable, "node is stopping")
@@ -80,7 +84,7 @@ func (s *Server) sendBatches(sender *messageSender, queue *responseQueue, ready 
 				s.addCredits(batch, &queue.flows)
 				err = sender.sendMessage(batch, requestBytes, resultBytes)
 				clear(batch.Responses)
-				batch.NodeId = 0
+				batch.NodeId, batch.SessionNamespace = 0, 0
 			}
 			if err != nil {
 				queue.discardResponses(taken)

@@ -436,7 +436,9 @@ type Change struct {
 	// 0 if the record was removed.
 	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	// Unix milliseconds, or 0.
-	ExpiresAtMs   uint64 `protobuf:"varint,6,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	ExpiresAtMs uint64 `protobuf:"varint,6,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	// The record stays after expires_at_ms, until a change removes it. Any other record ends then without a change.
+	HasOnExpiry   bool `protobuf:"varint,7,opt,name=has_on_expiry,json=hasOnExpiry,proto3" json:"has_on_expiry,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -513,6 +515,13 @@ func (x *Change) GetExpiresAtMs() uint64 {
 	return 0
 }
 
+func (x *Change) GetHasOnExpiry() bool {
+	if x != nil {
+		return x.HasOnExpiry
+	}
+	return false
+}
+
 var File_onelog_v1_feed_proto protoreflect.FileDescriptor
 
 const file_onelog_v1_feed_proto_rawDesc = "" +
@@ -543,14 +552,15 @@ const file_onelog_v1_feed_proto_rawDesc = "" +
 	"\x0etransaction_id\x18\x05 \x01(\x06R\rtransactionId\x12\x1f\n" +
 	"\vis_snapshot\x18\x06 \x01(\bR\n" +
 	"isSnapshot\x12+\n" +
-	"\achanges\x18\a \x03(\v2\x11.onelog.v1.ChangeR\achanges\"\x92\x02\n" +
+	"\achanges\x18\a \x03(\v2\x11.onelog.v1.ChangeR\achanges\"\xb6\x02\n" +
 	"\x06Change\x12*\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x16.onelog.v1.Change.TypeR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x03 \x01(\fR\x05value\x12\x14\n" +
 	"\x05delta\x18\x04 \x01(\x12R\x05delta\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\"\n" +
-	"\rexpires_at_ms\x18\x06 \x01(\x04R\vexpiresAtMs\"`\n" +
+	"\rexpires_at_ms\x18\x06 \x01(\x04R\vexpiresAtMs\x12\"\n" +
+	"\rhas_on_expiry\x18\a \x01(\bR\vhasOnExpiry\"`\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bTYPE_PUT\x10\x01\x12\x0f\n" +

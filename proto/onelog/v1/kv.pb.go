@@ -2112,8 +2112,11 @@ type ResponseBatch struct {
 	HotCreditCount uint32 `protobuf:"varint,10,opt,name=hot_credit_count,json=hotCreditCount,proto3" json:"hot_credit_count,omitempty"`
 	HotSlot        uint32 `protobuf:"varint,11,opt,name=hot_slot,json=hotSlot,proto3" json:"hot_slot,omitempty"`
 	HotPauseMs     uint32 `protobuf:"varint,12,opt,name=hot_pause_ms,json=hotPauseMs,proto3" json:"hot_pause_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In the first batch of a stream. It depends on the name in the client's certificate, and is equal on all nodes.
+	// A session write finds the result of an earlier attempt only in the same namespace. Older releases send 0.
+	SessionNamespace uint64 `protobuf:"fixed64,13,opt,name=session_namespace,json=sessionNamespace,proto3" json:"session_namespace,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -2212,6 +2215,13 @@ func (x *ResponseBatch) GetHotSlot() uint32 {
 func (x *ResponseBatch) GetHotPauseMs() uint32 {
 	if x != nil {
 		return x.HotPauseMs
+	}
+	return 0
+}
+
+func (x *ResponseBatch) GetSessionNamespace() uint64 {
+	if x != nil {
+		return x.SessionNamespace
 	}
 	return 0
 }
@@ -3412,7 +3422,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x0eshed_hot_count\x18\n" +
 	" \x01(\rR\fshedHotCount\x12\x1f\n" +
 	"\vhas_credits\x18\v \x01(\bR\n" +
-	"hasCredits\"\xfb\x02\n" +
+	"hasCredits\"\xa8\x03\n" +
 	"\rResponseBatch\x121\n" +
 	"\tresponses\x18\x01 \x03(\v2\x13.onelog.v1.ResponseR\tresponses\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x17\n" +
@@ -3425,7 +3435,8 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	" \x01(\rR\x0ehotCreditCount\x12\x19\n" +
 	"\bhot_slot\x18\v \x01(\rR\ahotSlot\x12 \n" +
 	"\fhot_pause_ms\x18\f \x01(\rR\n" +
-	"hotPauseMs\"X\n" +
+	"hotPauseMs\x12+\n" +
+	"\x11session_namespace\x18\r \x01(\x06R\x10sessionNamespace\"X\n" +
 	"\n" +
 	"Leadership\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\rR\x06nodeId\x12\x1b\n" +

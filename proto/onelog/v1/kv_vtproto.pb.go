@@ -484,6 +484,7 @@ func (m *ResponseBatch) CloneVT() *ResponseBatch {
 	r.HotCreditCount = m.HotCreditCount
 	r.HotSlot = m.HotSlot
 	r.HotPauseMs = m.HotPauseMs
+	r.SessionNamespace = m.SessionNamespace
 	if rhs := m.Responses; rhs != nil {
 		tmpContainer := make([]*Response, len(rhs))
 		for k, v := range rhs {
@@ -1594,6 +1595,9 @@ func (this *ResponseBatch) EqualVT(that *ResponseBatch) bool {
 		return false
 	}
 	if this.HotPauseMs != that.HotPauseMs {
+		return false
+	}
+	if this.SessionNamespace != that.SessionNamespace {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3396,6 +3400,12 @@ func (m *ResponseBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SessionNamespace != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SessionNamespace))
+		i--
+		dAtA[i] = 0x69
+	}
 	if m.HotPauseMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HotPauseMs))
 		i--
@@ -5011,6 +5021,9 @@ func (m *ResponseBatch) SizeVT() (n int) {
 	}
 	if m.HotPauseMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HotPauseMs))
+	}
+	if m.SessionNamespace != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8955,6 +8968,16 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionNamespace", wireType)
+			}
+			m.SessionNamespace = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SessionNamespace = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15061,6 +15084,16 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SessionNamespace", wireType)
+			}
+			m.SessionNamespace = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SessionNamespace = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
