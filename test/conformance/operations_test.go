@@ -21,7 +21,9 @@ import (
 )
 
 // internalTypes are the operations that only the command line and the nodes send.
-var internalTypes = []onelogv1.OperationType{onelogv1.OperationType_OPERATION_TYPE_UNSPECIFIED, onelogv1.OperationType_OPERATION_TYPE_RESUME}
+var internalTypes = []onelogv1.OperationType{
+	onelogv1.OperationType_OPERATION_TYPE_UNSPECIFIED, onelogv1.OperationType_OPERATION_TYPE_RESUME, onelogv1.OperationType_OPERATION_TYPE_END_WAITING_PARTS,
+}
 
 func TestOperations_AreAllSupported(t *testing.T) {
 	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3})

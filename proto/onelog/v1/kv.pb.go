@@ -159,9 +159,11 @@ const (
 	// A request's only operation, on any key of the partition. Removes every record of the partition atomically,
 	// without running on_expiry, and the values in its stored results. Its one result is empty.
 	OperationType_OPERATION_TYPE_ERASE OperationType = 9
-	// A request's only operation, whose key only selects a shard. Lets the on_expiry of Operation.import_id run there.
-	// With import_id 0 it is for administrators, and resumes all that an import, a restore or a recovery has suspended.
+	// For administrators: a request's only operation, whose key only selects a shard. Resumes all that an import, a restore
+	// or a recovery has suspended there. It is refused while the shard has a part of a transaction that waits.
 	OperationType_OPERATION_TYPE_RESUME OperationType = 10
+	// Like a resume, but it only lets the parts of transactions abort that wait, in the shard or for it. It runs no on_expiry.
+	OperationType_OPERATION_TYPE_END_WAITING_PARTS OperationType = 11
 )
 
 // Enum value maps for OperationType.
@@ -178,6 +180,7 @@ var (
 		8:  "OPERATION_TYPE_PUT_WITH_ON_EXPIRY",
 		9:  "OPERATION_TYPE_ERASE",
 		10: "OPERATION_TYPE_RESUME",
+		11: "OPERATION_TYPE_END_WAITING_PARTS",
 	}
 	OperationType_value = map[string]int32{
 		"OPERATION_TYPE_UNSPECIFIED":        0,
@@ -191,6 +194,7 @@ var (
 		"OPERATION_TYPE_PUT_WITH_ON_EXPIRY": 8,
 		"OPERATION_TYPE_ERASE":              9,
 		"OPERATION_TYPE_RESUME":             10,
+		"OPERATION_TYPE_END_WAITING_PARTS":  11,
 	}
 )
 
@@ -583,7 +587,7 @@ type Operation struct {
 	// An encoded OperationList of at most 8 KiB, with 1 to 16 unconditional increments, appends, puts and deletes on
 	// the key's partition key. They run once, together with the record's removal at its expiry.
 	OnExpiry []byte `protobuf:"bytes,15,opt,name=on_expiry,json=onExpiry,proto3" json:"on_expiry,omitempty"`
-	// With on_expiry, on a request's only operation: unless 0, those operations wait for a resume with this ID.
+	// With on_expiry, on a request's only operation: unless 0, those operations wait for the next resume.
 	ImportId      uint64 `protobuf:"fixed64,20,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1362,7 +1366,9 @@ type Step struct {
 	// Prepare and lock: the lower value wins a conflict.
 	Priority uint64 `protobuf:"fixed64,6,opt,name=priority,proto3" json:"priority,omitempty"`
 	// Query and wound: the time of the intent, or 0 for a lock.
-	PreparedAtMs  uint64 `protobuf:"varint,7,opt,name=prepared_at_ms,json=preparedAtMs,proto3" json:"prepared_at_ms,omitempty"`
+	PreparedAtMs uint64 `protobuf:"varint,7,opt,name=prepared_at_ms,json=preparedAtMs,proto3" json:"prepared_at_ms,omitempty"`
+	// Prepare, query and wound, from format version 6: the home's kv.Origin of the attempt, which the intent stores.
+	Origin        []byte `protobuf:"bytes,20,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1444,6 +1450,13 @@ func (x *Step) GetPreparedAtMs() uint64 {
 		return x.PreparedAtMs
 	}
 	return 0
+}
+
+func (x *Step) GetOrigin() []byte {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
 }
 
 // ImportPosition identifies one write of an import, across processes and without a time
@@ -1795,7 +1808,11 @@ type Response struct {
 	// Set if a resolve is applied. results and failed_index are then those of the resolved request.
 	Resolution *Resolution `protobuf:"bytes,12,opt,name=resolution,proto3" json:"resolution,omitempty"`
 	// Only for a Step: the ID of the new intent or lock. For a query, that of the intent which commits, or 0.
-	IntentId      uint64 `protobuf:"varint,15,opt,name=intent_id,json=intentId,proto3" json:"intent_id,omitempty"`
+	IntentId uint64 `protobuf:"varint,15,opt,name=intent_id,json=intentId,proto3" json:"intent_id,omitempty"`
+	// Only for a query: the home has not committed the intent, and would still have a stored result if it had.
+	IsAbortProven bool `protobuf:"varint,21,opt,name=is_abort_proven,json=isAbortProven,proto3" json:"is_abort_proven,omitempty"`
+	// Only within the idempotency record of a transaction across shards, from format version 6: its attempt ID and its decision.
+	Decision      []byte `protobuf:"bytes,20,opt,name=decision,proto3" json:"decision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1919,6 +1936,20 @@ func (x *Response) GetIntentId() uint64 {
 		return x.IntentId
 	}
 	return 0
+}
+
+func (x *Response) GetIsAbortProven() bool {
+	if x != nil {
+		return x.IsAbortProven
+	}
+	return false
+}
+
+func (x *Response) GetDecision() []byte {
+	if x != nil {
+		return x.Decision
+	}
+	return nil
 }
 
 // Resolution is the final outcome of an idempotency key.
@@ -3338,7 +3369,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x0fimport_position\x18\f \x01(\v2\x19.onelog.v1.ImportPositionR\x0eimportPosition\x12\x1e\n" +
 	"\vcall_age_ms\x18\r \x01(\rR\tcallAgeMs\x12\x17\n" +
 	"\ais_bulk\x18\x14 \x01(\bR\x06isBulk\x12#\n" +
-	"\x04step\x18\x0f \x01(\v2\x0f.onelog.v1.StepR\x04step\"\xf5\x02\n" +
+	"\x04step\x18\x0f \x01(\v2\x0f.onelog.v1.StepR\x04step\"\x8d\x03\n" +
 	"\x04Step\x12(\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x14.onelog.v1.Step.TypeR\x04type\x12\x1d\n" +
 	"\n" +
@@ -3348,7 +3379,8 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\vsender_slot\x18\x05 \x01(\rR\n" +
 	"senderSlot\x12\x1a\n" +
 	"\bpriority\x18\x06 \x01(\x06R\bpriority\x12$\n" +
-	"\x0eprepared_at_ms\x18\a \x01(\x04R\fpreparedAtMs\"\x8f\x01\n" +
+	"\x0eprepared_at_ms\x18\a \x01(\x04R\fpreparedAtMs\x12\x16\n" +
+	"\x06origin\x18\x14 \x01(\fR\x06origin\"\x8f\x01\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fTYPE_PREPARE\x10\x01\x12\x0f\n" +
@@ -3386,7 +3418,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\acounter\x18\x03 \x01(\x12R\acounter\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12\x1b\n" +
-	"\tis_erased\x18\x0f \x01(\bR\bisErased\"\xe4\x03\n" +
+	"\tis_erased\x18\x0f \x01(\bR\bisErased\"\xa8\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.onelog.v1.OutcomeR\aoutcome\x12+\n" +
@@ -3404,7 +3436,9 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"resolution\x18\f \x01(\v2\x15.onelog.v1.ResolutionR\n" +
 	"resolution\x12\x1b\n" +
-	"\tintent_id\x18\x0f \x01(\x04R\bintentId\"b\n" +
+	"\tintent_id\x18\x0f \x01(\x04R\bintentId\x12&\n" +
+	"\x0fis_abort_proven\x18\x15 \x01(\bR\risAbortProven\x12\x1a\n" +
+	"\bdecision\x18\x14 \x01(\fR\bdecision\"b\n" +
 	"\n" +
 	"Resolution\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x12.onelog.v1.OutcomeR\aoutcome\x12&\n" +
@@ -3534,7 +3568,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x11CONDITION_VERSION\x10\x03\x12\x13\n" +
 	"\x0fCONDITION_VALUE\x10\x04\x12\x18\n" +
 	"\x14CONDITION_VERSION_IN\x10\x05\x12\x1c\n" +
-	"\x18CONDITION_VERSION_NOT_IN\x10\x06*\xc5\x02\n" +
+	"\x18CONDITION_VERSION_NOT_IN\x10\x06*\xeb\x02\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x16\n" +
@@ -3547,7 +3581,8 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"!OPERATION_TYPE_PUT_WITH_ON_EXPIRY\x10\b\x12\x18\n" +
 	"\x14OPERATION_TYPE_ERASE\x10\t\x12\x19\n" +
 	"\x15OPERATION_TYPE_RESUME\x10\n" +
-	"*\x83\x01\n" +
+	"\x12$\n" +
+	" OPERATION_TYPE_END_WAITING_PARTS\x10\v*\x83\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_APPLIED\x10\x01\x12\x1c\n" +

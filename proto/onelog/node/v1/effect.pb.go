@@ -87,8 +87,10 @@ type Intent struct {
 	AttemptId uint64 `protobuf:"fixed64,2,opt,name=attempt_id,json=attemptId,proto3" json:"attempt_id,omitempty"`
 	HomeSlot  uint32 `protobuf:"varint,3,opt,name=home_slot,json=homeSlot,proto3" json:"home_slot,omitempty"`
 	// The deadline time of the entry.
-	PreparedAtMs  uint64          `protobuf:"varint,4,opt,name=prepared_at_ms,json=preparedAtMs,proto3" json:"prepared_at_ms,omitempty"`
-	Writes        []*Intent_Write `protobuf:"bytes,5,rep,name=writes,proto3" json:"writes,omitempty"`
+	PreparedAtMs uint64          `protobuf:"varint,4,opt,name=prepared_at_ms,json=preparedAtMs,proto3" json:"prepared_at_ms,omitempty"`
+	Writes       []*Intent_Write `protobuf:"bytes,5,rep,name=writes,proto3" json:"writes,omitempty"`
+	// An encoded kv.Origin. Format version 6.
+	Origin        []byte `protobuf:"bytes,6,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -154,6 +156,13 @@ func (x *Intent) GetPreparedAtMs() uint64 {
 func (x *Intent) GetWrites() []*Intent_Write {
 	if x != nil {
 		return x.Writes
+	}
+	return nil
+}
+
+func (x *Intent) GetOrigin() []byte {
+	if x != nil {
+		return x.Origin
 	}
 	return nil
 }
@@ -273,7 +282,7 @@ type RecordExtension struct {
 	DeadlineMs uint64 `protobuf:"varint,1,opt,name=deadline_ms,json=deadlineMs,proto3" json:"deadline_ms,omitempty"`
 	// An onelog.v1.OperationList that runs with that removal.
 	OnExpiry []byte `protobuf:"bytes,2,opt,name=on_expiry,json=onExpiry,proto3" json:"on_expiry,omitempty"`
-	// The import that has written the record, or 0.
+	// One of Suspension.import_ids at the time of the put, if the record was imported.
 	ImportId uint64 `protobuf:"fixed64,3,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
 	// The version of the put, if increments have given the record another since.
 	PutVersion    uint64 `protobuf:"varint,4,opt,name=put_version,json=putVersion,proto3" json:"put_version,omitempty"`
@@ -344,10 +353,10 @@ type Suspension struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The on_expiry of the records up to this version, which a restore or a recovery has brought back.
 	MaxVersion uint64 `protobuf:"varint,1,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
-	// The on_expiry of the records of these imports, oldest first.
+	// The on_expiry of the records with these IDs. All imports until a resume share the last. Format version 5 had one per import.
 	ImportIds []uint64 `protobuf:"fixed64,2,rep,packed,name=import_ids,json=importIds,proto3" json:"import_ids,omitempty"`
-	// Unless 0, the shard has lost entries before this cluster time. Its intents up to max_version, and earlier
-	// intents whose home it is, are not presumed to be aborted.
+	// Unless 0, the shard has lost entries. Its intents up to max_version, and those that an earlier history of it has begun as
+	// their home, are not presumed to be aborted. For an intent without an origin, those are the ones up to this cluster time.
 	LossTimeMs    uint64 `protobuf:"varint,3,opt,name=loss_time_ms,json=lossTimeMs,proto3" json:"loss_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -566,14 +575,15 @@ var File_onelog_node_v1_effect_proto protoreflect.FileDescriptor
 
 const file_onelog_node_v1_effect_proto_rawDesc = "" +
 	"\n" +
-	"\x1bonelog/node/v1/effect.proto\x12\x0eonelog.node.v1\"\xe7\x03\n" +
+	"\x1bonelog/node/v1/effect.proto\x12\x0eonelog.node.v1\"\xff\x03\n" +
 	"\x06Intent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
 	"attempt_id\x18\x02 \x01(\x06R\tattemptId\x12\x1b\n" +
 	"\thome_slot\x18\x03 \x01(\rR\bhomeSlot\x12$\n" +
 	"\x0eprepared_at_ms\x18\x04 \x01(\x04R\fpreparedAtMs\x124\n" +
-	"\x06writes\x18\x05 \x03(\v2\x1c.onelog.node.v1.Intent.WriteR\x06writes\x1a\xdd\x01\n" +
+	"\x06writes\x18\x05 \x03(\v2\x1c.onelog.node.v1.Intent.WriteR\x06writes\x12\x16\n" +
+	"\x06origin\x18\x06 \x01(\fR\x06origin\x1a\xdd\x01\n" +
 	"\x05Write\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12/\n" +
 	"\x04mode\x18\x02 \x01(\x0e2\x1b.onelog.node.v1.Intent.ModeR\x04mode\x12%\n" +
