@@ -107,7 +107,7 @@ func TestFeed_HasEachKindOfChangeOnEveryInterface(t *testing.T) {
 			`{"type":"put","key":"{a}/token","value":"\"\u000a\u2028é","version":*,"expires_at":*}]}`,
 		`"changes":[{"type":"put","key_base64":"e2F9L/8=","value_base64":"/g==","version":*}]}`,
 		`"idempotency_key":"second","changes":[{"type":"delete","key":"{a}/token","version":"0"},` +
-			`{"type":"put","key":"{a}/hold","value":"","version":*,"expires_at":*}]}`,
+			`{"type":"put","key":"{a}/hold","value":"","version":*,"expires_at":*,"has_on_expiry":true}]}`,
 		`"changes":[{"type":"expire","key":"{a}/hold","version":"0"},{"type":"increment","key":"{a}/balance","value":"0","delta":"25","version":*}]}`,
 	}
 
