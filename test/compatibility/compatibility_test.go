@@ -258,11 +258,13 @@ func TestCreateFixture(t *testing.T) {
 	faults := stepClusterTime(t, source, creationTime.Add(time.Minute))
 
 	requireSessionResponses(t, execute, flushedClientID)
+	writePayments(t, execute)
 	writeContent(t, execute)
 	faults.HoldAllShards = true
 	require.NoError(t, faultnode.SetFaults(source.Cluster, 1, faults))
 	source.RequireSuccess("backup", filepath.Join(fixture, "backup"))
 	source.RequireSuccess("export", filepath.Join(fixture, "export.jsonl"))
+	createArchive(t, source, execute, filepath.Join(fixture, "archive"))
 	requireSessionResponses(t, execute, loggedClientID)
 	require.NoError(t, source.Kill(1))
 	require.NoError(t, os.CopyFS(filepath.Join(fixture, "node"), os.DirFS(source.GetDataDirectory(1))))
