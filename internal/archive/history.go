@@ -61,11 +61,9 @@ func (h NewHistory) WriteSnapshot(ctx context.Context, shardID uint32, send snap
 	})
 }
 
-// suspendShard makes the work that may depend on lost entries wait for the operator. Earlier format versions have none.
+// suspendShard makes the work that may depend on lost entries wait for the operator.
 func (h NewHistory) suspendShard(state *nodev1.AppliedState) {
-	if h.FormatVersion > format.PreviousVersion {
-		kv.Suspend(state, uint64(max(h.LossTime.UnixMilli(), 0)))
-	}
+	kv.Suspend(state, uint64(max(h.LossTime.UnixMilli(), 0)))
 }
 
 // computeExpiryDelays returns one delay that covers those of source and the change to the new voters, or none.

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"time"
 
@@ -35,9 +34,6 @@ type ArchiveOptions struct {
 // RunArchive extends the archive in directory until ctx ends, and then returns nil. It fails only at its start.
 // While another process extends that archive, it stands by.
 func RunArchive(ctx context.Context, client *cluster.Client, directory Directory, options ArchiveOptions) error {
-	if !cluster.SupportsCuts(client.GetTopology()) {
-		return fmt.Errorf("an archive needs format version %d: finish the upgrade first, and use backup until then", archive.FirstFormatVersion)
-	}
 	logger := directory.getLogger()
 	for isStart := true; ctx.Err() == nil; isStart = false {
 		a := &archiver{client: client, directory: directory, copyOptions: CopyOptions{OnProgress: options.OnProgress}, schedule: &options}

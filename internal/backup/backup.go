@@ -21,11 +21,8 @@ import (
 )
 
 // Create copies all data shards at one cut, to a destination that is absent or empty, or has an interrupted backup
-// of the same cluster. Until the cluster supports cuts, it is CreateWithSubstitutes. onProgress may be nil.
+// of the same cluster. onProgress may be nil.
 func Create(ctx context.Context, client *cluster.Client, directory Directory, onProgress cluster.ProgressFunc) (*archive.Manifest, error) {
-	if !cluster.SupportsCuts(client.GetTopology()) {
-		return CreateWithSubstitutes(ctx, client, directory, nil, onProgress)
-	}
 	return CopyAtCut(ctx, client, directory, CopyOptions{OnProgress: onProgress})
 }
 
@@ -85,8 +82,7 @@ func CreateWithSubstitutes(ctx context.Context, client *cluster.Client, director
 		return topology.Shards[shardID].NodeIds[:1]
 	}
 	copyShard := func(ctx context.Context, shardID uint32) (err error) {
-		// The previous release restores plain files, so an upgrade can be undone until it is complete.
-		file := File{Archive: destination, ShardID: shardID, IsPlain: !cluster.SupportsCuts(topology) && !destination.IsEncrypted()}
+		file := File{Archive: destination, ShardID: shardID}
 		if substitute, found := substitutes[shardID]; found {
 			if manifest.Shards[shardID-1], err = substitute.WriteFile(ctx, file); err != nil {
 				return fmt.Errorf("shard %d: %w", shardID, err)
@@ -94,9 +90,6 @@ func CreateWithSubstitutes(ctx context.Context, client *cluster.Client, director
 			return nil
 		}
 		manifest.Shards[shardID-1], err = copyLeader(ctx, client, shardID, file.newWriter(ctx))
-		if substitutes == nil {
-			return adviseSurvivors(ctx, client, err)
-		}
 		return err
 	}
 	err = cluster.ForEachShard(ctx, listDataShards(len(manifest.Shards)), getSender, cluster.MaxReadsPerNode, onProgress, copyShard)

@@ -15,7 +15,6 @@ import (
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
-	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/testkit/history"
@@ -70,10 +69,7 @@ func startObserver(ctx context.Context, options Options, dialer rpc.Dialer, endp
 		}
 	}()
 	config := history.Config{Seed: options.Seed, GroupCount: groupCount, MeanInterval: workerCount * time.Second / time.Duration(options.Rate)}
-	config.HasStatements = format.GetVersion(o.admin.GetTopology()) >= format.CurrentVersion
-	if config.HasStatements {
-		config.LedgerWorkerCount = ledgerWorkerCount
-	}
+	config.HasStatements, config.LedgerWorkerCount = true, ledgerWorkerCount
 	for range clientCount {
 		connected, err := client.New(connectContext, client.Config{Endpoints: endpoints, ClusterID: clusterID, TLS: dialer.TLS})
 		if err != nil {
@@ -92,9 +88,7 @@ func startObserver(ctx context.Context, options Options, dialer rpc.Dialer, endp
 	o.stopWorkload = startInBackground(ctx, o.workload.Run)
 	o.stopProbes = startInBackground(ctx, func(ctx context.Context) {
 		defer startInBackground(ctx, func(ctx context.Context) { o.runDuplicateBursts(ctx, options.Seed) })()
-		if config.HasStatements {
-			defer startInBackground(ctx, func(ctx context.Context) { o.runHolds(ctx, options.Seed) })()
-		}
+		defer startInBackground(ctx, func(ctx context.Context) { o.runHolds(ctx, options.Seed) })()
 		o.probes.runLoops(ctx, o.clients[0], o.nodes)
 	})
 	return o, nil

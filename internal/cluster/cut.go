@@ -12,23 +12,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dorellpay/onelog/internal/clock"
-	"github.com/dorellpay/onelog/internal/format"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
-
-// cutFormatVersion is the first format version whose nodes all serve TakeCut.
-const cutFormatVersion = 5
 
 // The claim of a shard whose leader is changing is repeated each claimInterval, for up to claimTimeout.
 const claimInterval, claimTimeout = 2 * time.Millisecond, 100 * time.Millisecond
 
 // ErrNoLeader ends an attempt before it holds anything.
 var ErrNoLeader = errors.New("has no reachable leader")
-
-// SupportsCuts is false until a rolling upgrade from 9b471f3 is complete.
-func SupportsCuts(topology *nodev1.Topology) bool {
-	return format.GetVersion(topology) >= cutFormatVersion
-}
 
 // Cut is a state that all data shards had together. shard.Cut has the protocol and its invariants.
 type Cut struct {

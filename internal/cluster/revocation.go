@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
-	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/server/security"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
@@ -22,7 +21,6 @@ import (
 )
 
 const (
-	revocationFormatVersion = 5
 	// maxRevokedCount keeps the list below 50 kB.
 	maxRevokedCount = 1000
 	// pruningThreshold is the length of the list from which every revocation polls the nodes' clocks.
@@ -76,11 +74,9 @@ func checkRevokingCaller(ctx context.Context, certificate *x509.Certificate) err
 // Without statuses it removes none.
 func addRevocation(topology *nodev1.Topology, statuses map[uint32]*nodev1.NodeStatus, certificate *x509.Certificate, now time.Time) error {
 	fingerprint, name := security.GetFingerprint(certificate), certificate.Subject.CommonName
-	switch version := format.GetVersion(topology); {
+	switch {
 	case certificate.IsCA:
 		return fmt.Errorf("certificate %q is a CA, which cannot be revoked; replace the CA instead", name)
-	case version < revocationFormatVersion:
-		return fmt.Errorf("the cluster has format version %d, and a revocation needs %d; upgrade all nodes first", version, revocationFormatVersion)
 	case slices.ContainsFunc(topology.RevokedCertificates, func(entry *nodev1.RevokedCertificate) bool { return bytes.Equal(entry.Fingerprint, fingerprint[:]) }):
 		return nil
 	}

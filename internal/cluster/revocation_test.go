@@ -13,10 +13,7 @@ import (
 func TestAddRevocation_BoundsTheListAndRemovesOnlyExpiredEntries(t *testing.T) {
 	now := time.Now()
 	certificate := &x509.Certificate{RawTBSCertificate: []byte("new"), NotAfter: now.Add(time.Hour)}
-	topology := &nodev1.Topology{FormatVersion: revocationFormatVersion - 1}
-	require.ErrorContains(t, addRevocation(topology, nil, certificate, now), "upgrade all nodes")
-
-	topology.FormatVersion++
+	topology := &nodev1.Topology{}
 	for range maxRevokedCount {
 		topology.RevokedCertificates = append(topology.RevokedCertificates, &nodev1.RevokedCertificate{ExpiresAtMs: now.UnixMilli()})
 	}

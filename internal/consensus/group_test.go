@@ -86,7 +86,13 @@ func (l testLink) GetLiveStoreID() uint64 {
 	return testStoreID
 }
 
-func (testLink) GetFlags() transport.Flags { return 0 }
+// GetFlags is that of a node that reaches no down node either.
+func (l testLink) GetFlags() transport.Flags {
+	if len(l.group.downNodeIDs) > 0 {
+		return transport.FlagDeclinesLeadership
+	}
+	return 0
+}
 
 func (l testLink) GetNodeID() uint32        { return l.nodeID }
 func (l testLink) GetStream(uint32) *Stream { return nil }
@@ -94,9 +100,9 @@ func (l testLink) Require()                 {}
 func (l testLink) IsCongested() bool        { return l.group.isCongested }
 func (l testLink) IsSuspect() bool          { return false }
 
-func (h *testHost) GetRandom() uint64                 { return h.group.random.Uint64() }
-func (h *testHost) IsLightlyLoaded() bool             { return false }
-func (h *testHost) GetFormatVersion() uint32          { return DeclinesFormatVersion - 1 }
+func (h *testHost) GetRandom() uint64     { return h.group.random.Uint64() }
+func (h *testHost) IsLightlyLoaded() bool { return false }
+
 func (h *testHost) IsUnfit() bool                     { return false }
 func (h *testHost) IsThrottled(*Group) bool           { return h.isThrottled }
 func (h *testHost) GetLogRoom() int64                 { return cmp.Or(h.logRoom, math.MaxInt64) }

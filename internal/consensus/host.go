@@ -36,8 +36,6 @@ type Host interface {
 	IsUnfit() bool
 	// IsLightlyLoaded reports whether the worker can afford more messages. It does not affect safety.
 	IsLightlyLoaded() bool
-	// GetFormatVersion returns the format version that the cluster has finalized.
-	GetFormatVersion() uint32
 	// IsThrottled reports whether the replica's disk must catch up before more entries are proposed.
 	IsThrottled(g *Group) bool
 	// IsFull reports whether a throttled replica cannot take even the entries in flight.

@@ -230,10 +230,10 @@ func (w *simWorker) receiveSnapshot(model *shardModel, snapshot *nodev1.AppliedS
 
 // The methods below implement Host.
 
-func (r *simReplica) GetLink(nodeID uint32) Link        { return r.worker.links[nodeID] }
-func (r *simReplica) GetRandom() uint64                 { return r.node.simulator.random.Uint64() }
-func (r *simReplica) IsLightlyLoaded() bool             { return r.node.simulator.now/time.Second%4 == 3 }
-func (r *simReplica) GetFormatVersion() uint32          { return DeclinesFormatVersion }
+func (r *simReplica) GetLink(nodeID uint32) Link { return r.worker.links[nodeID] }
+func (r *simReplica) GetRandom() uint64          { return r.node.simulator.random.Uint64() }
+func (r *simReplica) IsLightlyLoaded() bool      { return r.node.simulator.now/time.Second%4 == 3 }
+
 func (r *simReplica) IsUnfit() bool                     { return r.node.simulator.now < r.node.unfitUntil }
 func (r *simReplica) GetLogRoom() int64                 { return math.MaxInt64 }
 func (r *simReplica) HasReserveFor(*Group, []byte) bool { return false }

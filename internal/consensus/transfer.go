@@ -18,8 +18,6 @@ const (
 	loadedSpacingTicks = 5 * stableTicks
 	// cutLinkTicks exceeds the time in which all voters notice that a node has stopped or started.
 	cutLinkTicks = 2 * stableTicks
-	// DeclinesFormatVersion is the first one in which every node sets FlagDeclinesLeadership.
-	DeclinesFormatVersion = 5
 )
 
 // transfer is a leadership transfer. New requests wait from its start, and the
@@ -138,7 +136,7 @@ func (m *member) declinesLeadership() bool {
 // is one. A follower gets entries only from its leader. If that follower is down instead, every voter declines.
 func (g *Group) tickCutLink() (hasSuccessor bool) {
 	t, successorID := &g.leader.transfer, uint32(0)
-	if g.hasDisconnectedVoter() && g.host.GetFormatVersion() >= DeclinesFormatVersion {
+	if g.hasDisconnectedVoter() {
 		successorID = g.chooseSuccessorAmong(func(other *member) bool { return !other.declinesLeadership() })
 	}
 	if t.cutLinkTicks++; successorID == 0 {

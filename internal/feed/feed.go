@@ -15,7 +15,6 @@ import (
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
-	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/logreader"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -102,9 +101,6 @@ func newStream(consumer Consumer, clusterID uint64, shardCount uint32) (*stream,
 // Serve sends the consumer's feed until ctx ends or it fails. A *Failure is what a repeat would not cure, or names the reason to repeat.
 func Serve(ctx context.Context, client *cluster.Client, consumer Consumer) error {
 	topology := client.GetTopology()
-	if !cluster.SupportsCuts(topology) {
-		return newFailure(CodeUnavailable, "the cluster has format version %d, and the feed needs 5: finish the upgrade", format.GetVersion(topology))
-	}
 	output := startSender(consumer.Send)
 	defer output.close()
 	consumer.Send = output.queueBatch

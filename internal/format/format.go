@@ -16,10 +16,10 @@ import (
 )
 
 // CurrentVersion is the highest format version that this release supports.
-const CurrentVersion uint32 = 5
+const CurrentVersion uint32 = 6
 
-// PreviousVersion is the format version of the previous release, 9b471f3, which is the only other one that a node runs beside.
-const PreviousVersion uint32 = 4
+// PreviousVersion is the format version of the previous release, 992f56b7, which is the only other one that a node runs beside.
+const PreviousVersion uint32 = 5
 
 // GetVersion returns the format version that the cluster's nodes may write. A
 // node must read every version up to CurrentVersion, whatever its topology says.
@@ -40,7 +40,7 @@ func GetSupportedVersion(status *nodev1.NodeStatus) uint32 {
 }
 
 // ErrOlderRelease names the step that upgrades a cluster of any release.
-var ErrOlderRelease = errors.New("a cluster upgrades one node at a time only from release 9b471f3 at format version 4; " +
+var ErrOlderRelease = errors.New("a cluster upgrades one node at a time only from release 992f56b7 at format version 5; " +
 	"stop all nodes, and then start all of them with this release")
 
 // CheckRelease returns an error unless this release may run beside the node that has reported status.
@@ -49,11 +49,10 @@ func CheckRelease(status *nodev1.NodeStatus, clusterVersion uint32) error {
 	switch {
 	case status.GetMaxFormatVersion() >= CurrentVersion:
 		return nil
-	// The earlier builds with PreviousVersion lack that flag.
-	case !status.GetProtectsLostStores():
-		return fmt.Errorf("the node runs a release before 9b471f3, which supports format version %d: %w", GetSupportedVersion(status), ErrOlderRelease)
+	case status.GetMaxFormatVersion() < PreviousVersion:
+		return fmt.Errorf("the node runs a release before 992f56b7, which supports format version %d: %w", GetSupportedVersion(status), ErrOlderRelease)
 	case clusterVersion < PreviousVersion:
-		return fmt.Errorf("the node runs release 9b471f3 at format version %d: %w", max(1, clusterVersion), ErrOlderRelease)
+		return fmt.Errorf("the node runs release 992f56b7 at format version %d: %w", max(1, clusterVersion), ErrOlderRelease)
 	}
 	return nil
 }

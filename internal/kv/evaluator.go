@@ -49,9 +49,7 @@ type Evaluator struct {
 	entry      []byte
 	summary    pendingSummary
 	sealedSize int
-	// hasLoggedPart proves format version 5, of which the host may not have heard.
-	hasLoggedPart bool
-	time          shardtime.Time
+	time       shardtime.Time
 	// measuredTime is the retention time at the start of the term plus the service
 	// time since, until measuredAt. Retentions count from it.
 	measuredTime uint64

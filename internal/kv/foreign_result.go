@@ -50,11 +50,10 @@ func (e *Evaluator) logForeignResult(kind keyspace.Kind, expiresAt uint64) {
 }
 
 // coverCopiedResult takes an idempotency record that is logged without the operations of its request.
-// Erasures and tagForeignResult have the format version of summaries.
 func (e *Evaluator) coverCopiedResult(record keyspace.Record) {
 	var stored onelogv1.Response
 	isValid := len(record.Value) >= fingerprintSize && stored.UnmarshalVTUnsafe(record.Value[fingerprintSize:]) == nil
-	if isValid && isForeignResult(&stored, nil) && e.logsSummaries() {
+	if isValid && isForeignResult(&stored, nil) {
 		e.logForeignResult(keyspace.KindIdempotency, record.ExpiresAt)
 	}
 }

@@ -7,9 +7,6 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// summaryFormatVersion is the first format version with tagRequest and tagIncrement.
-const summaryFormatVersion = 5
-
 // pendingSummary is the RequestSummary of the request that is being evaluated.
 //
 // Invariant: the first record of each request follows a summary, a decision or a resolution, and a request without a record
@@ -24,16 +21,12 @@ var expirySummary, _ = (&nodev1.RequestSummary{IsExpiry: true}).MarshalVT()
 
 // beginRequest makes the next record the first of a request.
 func (e *Evaluator) beginRequest() {
-	e.summary = pendingSummary{isPending: e.logsSummaries()}
-}
-
-func (e *Evaluator) logsSummaries() bool {
-	return e.hasLoggedPart || e.host.GetFormatVersion() >= summaryFormatVersion
+	e.summary = pendingSummary{isPending: true}
 }
 
 // beginPart logs tagDecision or tagResolution, which replaces the summary of the transaction's records in this shard.
 func (e *Evaluator) beginPart(tag byte, attemptID uint64) {
-	e.entry, e.summary, e.hasLoggedPart = appendAttemptEffect(e.entry, tag, attemptID), pendingSummary{}, true
+	e.entry, e.summary = appendAttemptEffect(e.entry, tag, attemptID), pendingSummary{}
 }
 
 func (e *Evaluator) logSummary() {
@@ -50,10 +43,6 @@ func (e *Evaluator) logSummary() {
 
 // logIncrement is logRecord for the result of adding delta.
 func (e *Evaluator) logIncrement(delta int64, scratch *Scratch) {
-	if !e.logsSummaries() {
-		e.logRecord(scratch)
-		return
-	}
 	e.logSummary()
 	e.entry = binary.AppendVarint(append(e.entry, tagIncrement), delta)
 	e.logRecordFields(scratch)

@@ -65,8 +65,8 @@ func NewCutPublisher(loadTopology func() *nodev1.Topology, dial cluster.DialFunc
 
 // WatchCuts implements nodev1.CutsServer.
 func (p *CutPublisher) WatchCuts(request *nodev1.WatchCutsRequest, stream nodev1.Cuts_WatchCutsServer) error {
-	if topology := p.loadTopology(); topology.GetClusterId() != request.ClusterId || !cluster.SupportsCuts(topology) {
-		return status.Errorf(codes.Unavailable, "the node is not a member of cluster %016x at format version 5", request.ClusterId)
+	if p.loadTopology().GetClusterId() != request.ClusterId {
+		return status.Errorf(codes.Unavailable, "the node is not a member of cluster %016x", request.ClusterId)
 	}
 	events := make(chan *nodev1.CutEvent, maxEventCount)
 	p.mutex.Lock()

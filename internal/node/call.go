@@ -15,8 +15,6 @@ import (
 )
 
 const (
-	// callFormatVersion is the first format version whose nodes all accept a connection for calls.
-	callFormatVersion    = 5
 	sharedTimeoutDivisor = 16
 	silentBudgetDivisor  = 4
 )
@@ -164,10 +162,6 @@ func (q *callState) recordResponse(target uint32, failure *onelogv1.Error) {
 
 // admitCall finds the shard that a call goes to, and charges it.
 func (w *worker) admitCall(pending *pendingCall, message *onelogv1.Request) (encodedSize int, failure *onelogv1.Error) {
-	if version := w.GetFormatVersion(); version < callFormatVersion {
-		return 0, request.NewError(onelogv1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"a request across shards needs format version %d, and the cluster has %d: finish the upgrade", callFormatVersion, version)
-	}
 	class := pending.call.Class
 	// The operations of a step were validated with their transaction.
 	slot := uint16(message.Step.GetSlot())

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/consensus"
-	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/node/health"
 	"github.com/dorellpay/onelog/internal/rpc"
@@ -46,8 +45,7 @@ func (s *store) checkHealth() (flags transport.Flags) {
 		flags |= transport.FlagUnfit
 	}
 	missesVoter := slices.ContainsFunc(s.workers, func(w *worker) bool { return w.missesVoter.Load() })
-	if (missesVoter || s.health.IsReadingTables() || s.engine.IsLoadingFilters()) &&
-		format.GetVersion(s.node.LoadTopology()) >= consensus.DeclinesFormatVersion {
+	if missesVoter || s.health.IsReadingTables() || s.engine.IsLoadingFilters() {
 		flags |= transport.FlagDeclinesLeadership
 	}
 	if s.isReady() {

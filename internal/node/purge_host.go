@@ -13,9 +13,6 @@ import (
 	"github.com/dorellpay/onelog/internal/node/purge"
 )
 
-// purgeFormatVersion is the first format version with erasures.
-const purgeFormatVersion = 5
-
 // purgeHost implements purge.Host.
 type purgeHost struct{ *store }
 
@@ -48,9 +45,6 @@ func (h purgeHost) ListPositions(ctx context.Context) (map[uint32]purge.Position
 }
 
 func (w *worker) listPurgePositions() map[uint32]purge.Position {
-	if w.GetFormatVersion() < purgeFormatVersion {
-		return nil
-	}
 	positions := map[uint32]purge.Position{}
 	for shard, replicaID := range w.tombstones {
 		positions[shard] = purge.Position{RemovedReplicaID: replicaID}

@@ -30,7 +30,7 @@ func (n *Node) getStatus(ctx context.Context, includeReplicas bool) (*nodev1.Nod
 		},
 		ClusterId: current.identity.ClusterId, ClusterName: config.ClusterName,
 		TopologyVersion: n.LoadTopology().GetVersion(), Problem: current.problem, Ready: n.IsReady(),
-		Counters: n.metrics.collectCounters(), MaxFormatVersion: format.CurrentVersion, ProtectsLostStores: true,
+		Counters: n.metrics.collectCounters(), MaxFormatVersion: format.CurrentVersion,
 	}
 	if status.ClusterId == 0 {
 		status.Node.AdoptionToken = n.getAdoptionToken()

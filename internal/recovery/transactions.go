@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/cluster"
-	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/request"
@@ -48,7 +47,7 @@ const (
 
 // findTransactions sets TransactionParts, and UnreadShardIDs. It precedes the installations, which end the parts that commit.
 func (r *Recovery) findTransactions(ctx context.Context, client *cluster.Client) {
-	if len(r.Shards) == 0 || format.GetVersion(r.survey.Topology) <= format.PreviousVersion {
+	if len(r.Shards) == 0 {
 		return
 	}
 	sources, isRecovered := map[uint32]candidate{}, map[uint32]bool{}

@@ -25,6 +25,5 @@ func RequireRange(response *onelogv1.Response) *onelogv1.Response {
 	if response.Outcome != Applied || response.IsRanged {
 		return response
 	}
-	return NewRefusal(response.Id, NewInvalidError("reverse and end_before need format version %d, and the node runs an earlier release: upgrade every node",
-		statementFormatVersion))
+	return NewRefusal(response.Id, NewInvalidError("reverse and end_before need format version 5, and the node runs an earlier release: upgrade every node"))
 }

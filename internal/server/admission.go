@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/request"
@@ -103,9 +102,6 @@ func (e *exchange) admitRequest(now time.Duration) *onelogv1.Error {
 	}
 	if failure == nil && e.batch.view == nil {
 		failure = newNotJoinedError()
-	}
-	if failure == nil {
-		failure = request.CheckFormatVersion(e.message, format.GetVersion(e.batch.view.topology))
 	}
 	if failure != nil {
 		return failure

@@ -7,29 +7,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/client"
-	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/testkit/servertest"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-func TestStatements_AreRefusedBeforeTheirFormatVersion(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := servertest.StartCluster(t)
-		topology := c.Topology.Load().CloneVT()
-		topology.FormatVersion = format.PreviousVersion
-		c.Topology.Store(topology)
-		_, err := c.NewClient(client.Config{}).Append(t.Context(), "{a}/", nil)
-		require.ErrorIs(t, err, client.ErrNotApplied)
-		require.ErrorContains(t, err, "needs format version 5, and the cluster has 4")
-		require.Empty(t, c.TakeWrites())
-	})
-}
-
 func TestClient_RefusesAPageThatIgnoresReverse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := servertest.StartCluster(t)
-		// The previous release answers like this.
+		// Release 9b471f3 answers like this.
 		c.SetHandler(func(a servertest.Attempt) { a.Reply(&onelogv1.Response{Outcome: request.Applied}) })
 		store := c.NewClient(client.Config{})
 		_, err := store.ScanPage(t.Context(), "{a}/", "", 0, client.Reverse())

@@ -14,7 +14,7 @@ import (
 const (
 	protocolMagic = 0x50474f4c454e4f // "ONELOGP"
 	// protocolVersion has the messages of previousProtocolVersion. Earlier releases refuse it.
-	protocolVersion, previousProtocolVersion = 2, 1
+	protocolVersion, previousProtocolVersion = 3, 2
 	// helloSize is the magic, the version and helloFieldCount fields.
 	helloFieldCount = 11
 	helloSize       = 8 * (2 + helloFieldCount)
@@ -51,8 +51,7 @@ const FlagHasLaggingFollower Flags = 1 << 4
 
 // FlagDeclinesLeadership means that the node can lead, but should get no further shard while another can lead it: it lacks
 // a connection to a voter, or its caches are cold.
-// A frame has this bit inverted, and no node sets it before format version 5: release 9b471f3 always sends
-// a 1 there, and sends probes and wire.KindCompare only to a peer that does.
+// A frame has this bit inverted.
 const FlagDeclinesLeadership Flags = 1 << 7
 
 const (

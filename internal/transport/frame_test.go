@@ -36,7 +36,7 @@ func TestReadHello_RefusesNewerVersion(t *testing.T) {
 	var buffer bytes.Buffer
 	require.NoError(t, writeHello(&buffer, hello{version: protocolVersion + 1}))
 	_, err := readHello(&buffer)
-	require.ErrorContains(t, err, "peer protocol version 3, this release supports 1 and 2")
+	require.ErrorContains(t, err, "peer protocol version 4, this release supports 2 and 3")
 }
 
 func FuzzDecodeFrame(f *testing.F) {

@@ -6,7 +6,7 @@ import (
 	"github.com/dorellpay/onelog/internal/format"
 )
 
-// The version in a hello keeps the releases before 9b471f3 out of a cluster. Such a release could run only in a cluster
+// The version in a hello keeps the releases before 992f56b7 out of a cluster. Such a release could run only in a cluster
 // below format.PreviousVersion, where a node therefore accepts only this release. A node sends the previous
 // protocol version only at format.PreviousVersion, so any two nodes of this release connect while the format version rises.
 

@@ -12,9 +12,9 @@ import (
 	"github.com/dorellpay/onelog/internal/testkit/sim/simnet"
 )
 
-// A node at format version 4 sends the hello of every earlier release.
+// A node at format version 5 sends the hello of the previous release.
 func TestHello_ExcludesEarlierReleasesOnlyBelowThePreviousFormatVersion(t *testing.T) {
-	for versions, isConnectionExpected := range map[[2]uint32]bool{{1, 1}: true, {3, 5}: true, {4, 4}: true, {4, 5}: true, {1, 4}: false, {3, 4}: false} {
+	for versions, isConnectionExpected := range map[[2]uint32]bool{{1, 1}: true, {4, 6}: true, {5, 5}: true, {5, 6}: true, {1, 5}: false, {4, 5}: false} {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			f, fabric := newFleet(), simnet.New(1)

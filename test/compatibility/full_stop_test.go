@@ -24,7 +24,10 @@ import (
 )
 
 // olderReleases has the format version of each release before previousRelease.
-var olderReleases = map[string]uint32{"9f1453e": 1, "cd3bed9": 2, "1e4daa5": 3, "651ab25": 4}
+var olderReleases = map[string]uint32{"9f1453e": 1, "cd3bed9": 2, "1e4daa5": 3, "651ab25": 4, lastFormat4Release: 4}
+
+// lastFormat4Release is the last release that declares nodes lost, and that changes a replica count below three.
+const lastFormat4Release = "9b471f3"
 
 const fullStopAdvice = "stop all nodes, and then start all of them with this release"
 
@@ -174,9 +177,7 @@ func TestExternalUpgrade_OpensAnOlderClusterOnlyAfterAStopOfAllNodes(t *testing.
 			c.startNodes(released, last)
 			c.CommandBinary = current
 			c.WaitUntil("the status has the refusal", func(status *cluster.Status) bool { return strings.Contains(status.Nodes[4].Problem, fullStopAdvice) })
-			if version < format.PreviousVersion {
-				requireNeverReady(t, c.Cluster, last)
-			}
+			requireNeverReady(t, c.Cluster, last)
 			require.NoError(t, c.Terminate(last))
 
 			c.startNodes(current, last)
@@ -191,10 +192,10 @@ func TestExternalUpgrade_OpensAnOlderClusterOnlyAfterAStopOfAllNodes(t *testing.
 	}
 }
 
-// A stopped node keeps the previous release from ending the change that it has accepted.
+// A stopped node keeps lastFormat4Release from ending the change that it has accepted.
 func TestExternalUpgrade_FinishesAnAcceptedChangeOfTheReplicaCount(t *testing.T) {
 	t.Parallel()
-	released, current := buildReleasedBinary(t, previousRelease), devtest.BuildBinary(t)
+	released, current := buildReleasedBinary(t, lastFormat4Release), devtest.BuildBinary(t)
 	for _, counts := range [][2]int{{1, 3}, {3, 1}} {
 		t.Run(fmt.Sprintf("from_%d_to_%d", counts[0], counts[1]), func(t *testing.T) {
 			c := startReleasedCluster(t, released, 3, counts[0])

@@ -13,7 +13,7 @@ import (
 
 func TestExternalUpgrade_IsRefusedUntilTheLostNodesAreRebuilt(t *testing.T) {
 	t.Parallel()
-	released, current := buildReleasedBinary(t, previousRelease), devtest.BuildBinary(t)
+	released, current := buildReleasedBinary(t, lastFormat4Release), devtest.BuildBinary(t)
 	c := startReleasedCluster(t, released, 3, 3)
 	survivor, lost := c.processIDs[0], c.processIDs[1:]
 	c.RequireSuccess("put", "balance", "61")
@@ -23,7 +23,7 @@ func TestExternalUpgrade_IsRefusedUntilTheLostNodesAreRebuilt(t *testing.T) {
 
 	require.NoError(t, c.Terminate(survivor))
 	c.CommandBinary = current
-	c.RequireFailure("has declared nodes [2 3] lost: start this node with the previous release", c.GetNodes()[survivor-1].Command[1:]...)
+	c.RequireFailure("has declared nodes [2 3] lost: start this node with release 9b471f3", c.GetNodes()[survivor-1].Command[1:]...)
 
 	c.CommandBinary = released
 	for _, processID := range lost {
@@ -31,12 +31,9 @@ func TestExternalUpgrade_IsRefusedUntilTheLostNodesAreRebuilt(t *testing.T) {
 	}
 	c.startNodes(released, c.processIDs...)
 	c.waitForStatusCheck()
-	c.CommandBinary = current
-	for _, processID := range c.processIDs {
-		require.NoError(t, c.Terminate(processID))
-		c.startNodes(current, processID)
-		c.waitForStatusCheck()
-	}
+	c.stopNodes(c.processIDs...)
+	c.startNodes(current, c.processIDs...)
+	c.waitForStatusCheck()
 	require.Equal(t, "61", strings.TrimSpace(c.RequireSuccess("get", "balance")))
 }
 

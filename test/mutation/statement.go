@@ -47,11 +47,6 @@ var statementMutations = []mutation{
 		tests:        []testName{{"test/api", "TestSecurity"}},
 	},
 	{
-		name:         "statement_precedes_its_format_version",
-		replacements: []replacement{{"internal/request/format.go", "if formatVersion >= statementFormatVersion {", "if true {"}},
-		tests:        []testName{{"internal/server", "TestStatements_AreRefusedBeforeTheirFormatVersion"}},
-	},
-	{
 		name:         "client_accepts_ignored_reverse",
 		replacements: []replacement{{"internal/request/scan.go", "|| response.IsRanged {", "|| true {"}},
 		tests:        []testName{{"internal/server", "TestClient_RefusesAPageThatIgnoresReverse"}},

@@ -18,8 +18,6 @@ import (
 const (
 	// blockSize is the amount of one shard's lines that is written at once.
 	blockSize = 64 << 10
-	// shardsPerNode interleaves many shards, which an import then writes concurrently.
-	shardsPerNode = cluster.MaxReadsPerNode
 	// localShardCount does the same for the shards of a backup.
 	localShardCount = 32
 )
@@ -71,20 +69,12 @@ func (o *ExportOptions) selectsRecord(kind keyspace.Kind, key []byte) bool {
 	return len(o.Prefix) == 0 || kind.IsUserData() && bytes.HasPrefix(key, o.Prefix)
 }
 
-// recordSource visits the records of one shard, as backup.StreamRecords does.
+// recordSource visits the records of one shard, as backup.VisitRecords does.
 type recordSource func(ctx context.Context, shardID uint32, visit func(keyspace.Kind, []byte, keyspace.Record) error) error
 
 // Export writes a version_counter line, one line per record in no particular order, and the last line.
-// The records are those of one cut, if the cluster supports cuts.
+// The records are those of one cut.
 func (e *Exporter) Export(ctx context.Context, admin *cluster.Client, options ExportOptions) (ExportSummary, error) {
-	topology := admin.GetTopology()
-	if !cluster.SupportsCuts(topology) {
-		readRecords := func(ctx context.Context, shardID uint32, visit func(keyspace.Kind, []byte, keyspace.Record) error) error {
-			return backup.StreamRecords(ctx, admin, shardID, e.writeVersionCounter, visit)
-		}
-		getLeader := func(shardID uint32) []uint32 { return topology.Shards[shardID].NodeIds[:1] }
-		return e.exportShards(ctx, len(topology.Shards)-1, getLeader, shardsPerNode, readRecords, &options)
-	}
 	// No record is final before the cut, which follows all snapshots.
 	copyOptions := backup.CopyOptions{OnProgress: options.OnProgress, IsTemporary: true}
 	if len(options.Prefix) > 0 {
@@ -121,18 +111,17 @@ func (e *Exporter) ExportBackup(ctx context.Context, directory backup.Directory,
 		}
 		return cut.VisitRecords(shardID, backup.VersionGap, readStored, visit)
 	}
-	return e.exportShards(ctx, len(source.Point.Shards), func(uint32) []uint32 { return []uint32{0} }, localShardCount, readRecords, &options)
+	return e.exportShards(ctx, len(source.Point.Shards), readRecords, &options)
 }
 
-// exportShards reads up to perNodeLimit shards of a node at a time, and ends the export.
-func (e *Exporter) exportShards(ctx context.Context, shardCount int, getNodeIDs func(shardID uint32) []uint32, perNodeLimit int,
-	readRecords recordSource, options *ExportOptions,
-) (ExportSummary, error) {
+// exportShards reads localShardCount shards at a time, and ends the export.
+func (e *Exporter) exportShards(ctx context.Context, shardCount int, readRecords recordSource, options *ExportOptions) (ExportSummary, error) {
+	getNodeIDs := func(uint32) []uint32 { return []uint32{0} }
 	shardIDs := make([]uint32, shardCount)
 	for index := range shardIDs {
 		shardIDs[index] = uint32(index + 1)
 	}
-	err := cluster.ForEachShard(ctx, shardIDs, getNodeIDs, perNodeLimit, options.OnProgress, func(ctx context.Context, shardID uint32) error {
+	err := cluster.ForEachShard(ctx, shardIDs, getNodeIDs, localShardCount, options.OnProgress, func(ctx context.Context, shardID uint32) error {
 		return e.exportShard(ctx, shardID, readRecords, options)
 	})
 	if err == nil {

@@ -11,14 +11,14 @@ import (
 
 func TestPlanner_RaisesFormatVersionOnlyAfterEveryNodeHasStoredReservation(t *testing.T) {
 	m := newModel(t, 5, 4, 5)
-	m.plan.Topology.FormatVersion = 4
+	m.plan.Topology.FormatVersion = 5
 	planner := m.startPlanner()
-	// runRound publishes no topology. Node 5 supports lastSupported, and the others version 5.
+	// runRound publishes no topology. Node 5 supports lastSupported, and the others version 6.
 	runRound := func(lastSupported uint32) [2]uint32 {
 		polls := m.startPolls(planner)
 		for _, poll := range polls {
 			if poll.Status != nil {
-				poll.Status.MaxFormatVersion = map[bool]uint32{true: lastSupported, false: 5}[poll.Node.Id == 5]
+				poll.Status.MaxFormatVersion = map[bool]uint32{true: lastSupported, false: 6}[poll.Node.Id == 5]
 			}
 		}
 		planner.Update(m.plan, polls, time.Time{})
@@ -27,20 +27,20 @@ func TestPlanner_RaisesFormatVersionOnlyAfterEveryNodeHasStoredReservation(t *te
 		}
 		return [2]uint32{format.GetVersion(m.plan.Topology), format.GetReservedVersion(m.plan.Topology)}
 	}
-	require.Equal(t, [2]uint32{4, 4}, runRound(4), "a node of the previous release")
+	require.Equal(t, [2]uint32{5, 5}, runRound(5), "a node of the previous release")
 	m.nodes[5].isDown = true
-	require.Equal(t, [2]uint32{4, 4}, runRound(5), "a node is down")
+	require.Equal(t, [2]uint32{5, 5}, runRound(6), "a node is down")
 	m.nodes[5].isDown = false
-	require.Equal(t, [2]uint32{4, 5}, runRound(5))
+	require.Equal(t, [2]uint32{5, 6}, runRound(6))
 	for _, node := range m.nodes {
-		require.Equal(t, [2]uint32{4, 5}, runRound(5), "a node lacks the reservation")
+		require.Equal(t, [2]uint32{5, 6}, runRound(6), "a node lacks the reservation")
 		node.topologyVersion = m.plan.Topology.Version
 	}
-	require.Equal(t, [2]uint32{4, 5}, runRound(4), "the previous release stored the reservation without a mark")
-	require.Equal(t, [2]uint32{5, 5}, runRound(5))
+	require.Equal(t, [2]uint32{5, 6}, runRound(5), "the previous release stored the reservation without a mark")
+	require.Equal(t, [2]uint32{6, 6}, runRound(6))
 }
 
-// A stored version of 4 would let the earlier releases connect again.
+// A stored version of 5 would let the earlier releases connect again.
 func TestPlanner_KeepsAnOldStoredFormatVersionUntilEveryNodeRunsThisRelease(t *testing.T) {
 	m := newModel(t, 6, 4, 5)
 	m.plan.Topology.FormatVersion = 3

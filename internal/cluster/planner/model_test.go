@@ -220,7 +220,7 @@ func (m *model) getStatus(poll Poll) *nodev1.NodeStatus {
 		return nil
 	}
 	status := &nodev1.NodeStatus{State: node.state, Node: node.descriptor, ClusterName: "model", ClusterId: node.clusterID, TopologyVersion: node.topologyVersion}
-	status.MaxFormatVersion, status.ProtectsLostStores, status.Load = m.plan.Topology.FormatVersion, true, node.load
+	status.MaxFormatVersion, status.Load = m.plan.Topology.FormatVersion, node.load
 	status.MaxFormatVersion = max(status.MaxFormatVersion, node.maxFormatVersion)
 	status.SlowReason = node.slowReason
 	status.Ready = node.state == nodev1.NodeStatus_STATE_ACTIVE && !node.isCatchingUp

@@ -2398,8 +2398,6 @@ type NodeStatus struct {
 	RecoveryId uint64 `protobuf:"varint,40,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
 	// The table bytes of the store's largest shard.
 	LargestShardBytes uint64 `protobuf:"varint,62,opt,name=largest_shard_bytes,json=largestShardBytes,proto3" json:"largest_shard_bytes,omitempty"`
-	// Always true. The recover command of 9b471f3 refuses a node without it.
-	ProtectsLostStores bool `protobuf:"varint,63,opt,name=protects_lost_stores,json=protectsLostStores,proto3" json:"protects_lost_stores,omitempty"`
 	// The disk counts as full while free_bytes is below reserve_bytes.
 	FreeBytes    uint64 `protobuf:"varint,50,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	ReserveBytes uint64 `protobuf:"varint,51,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
@@ -2618,13 +2616,6 @@ func (x *NodeStatus) GetLargestShardBytes() uint64 {
 		return x.LargestShardBytes
 	}
 	return 0
-}
-
-func (x *NodeStatus) GetProtectsLostStores() bool {
-	if x != nil {
-		return x.ProtectsLostStores
-	}
-	return false
 }
 
 func (x *NodeStatus) GetFreeBytes() uint64 {
@@ -4703,7 +4694,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x14oldest_intent_age_ms\x18f \x01(\x04R\x11oldestIntentAgeMs\x12<\n" +
 	"\x1boldest_intent_home_shard_id\x18g \x01(\rR\x17oldestIntentHomeShardId\x12*\n" +
 	"\x11oldest_intent_key\x18i \x01(\fR\x0foldestIntentKey\x12%\n" +
-	"\x0edecision_count\x18h \x01(\rR\rdecisionCountJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\x8c\f\n" +
+	"\x0edecision_count\x18h \x01(\rR\rdecisionCountJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\xe0\v\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -4735,8 +4726,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"slowReason\x12\x1f\n" +
 	"\vrecovery_id\x18( \x01(\x04R\n" +
 	"recoveryId\x12.\n" +
-	"\x13largest_shard_bytes\x18> \x01(\x04R\x11largestShardBytes\x120\n" +
-	"\x14protects_lost_stores\x18? \x01(\bR\x12protectsLostStores\x12\x1d\n" +
+	"\x13largest_shard_bytes\x18> \x01(\x04R\x11largestShardBytes\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x182 \x01(\x04R\tfreeBytes\x12#\n" +
 	"\rreserve_bytes\x183 \x01(\x04R\freserveBytes\x12\x1d\n" +
@@ -4753,7 +4743,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x11\n" +
 	"\rSTATE_DAMAGED\x10\x02\x12\x12\n" +
 	"\x0eSTATE_STARTING\x10\x03\x12\x12\n" +
-	"\x0eSTATE_STOPPING\x10\x04J\x04\b<\x10=J\x04\b=\x10>J\x04\bP\x10Q\"\xfc\x02\n" +
+	"\x0eSTATE_STOPPING\x10\x04J\x04\b<\x10=J\x04\b=\x10>J\x04\b?\x10@J\x04\bP\x10Q\"\xfc\x02\n" +
 	"\x04Load\x12\x1d\n" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x04R\telapsedNs\x12$\n" +

@@ -728,7 +728,6 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.SlowReason = m.SlowReason
 	r.RecoveryId = m.RecoveryId
 	r.LargestShardBytes = m.LargestShardBytes
-	r.ProtectsLostStores = m.ProtectsLostStores
 	r.FreeBytes = m.FreeBytes
 	r.ReserveBytes = m.ReserveBytes
 	r.DiskBytes = m.DiskBytes
@@ -2573,9 +2572,6 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.LargestShardBytes != that.LargestShardBytes {
-		return false
-	}
-	if this.ProtectsLostStores != that.ProtectsLostStores {
 		return false
 	}
 	if !this.LogPosition.EqualVT(that.LogPosition) {
@@ -5418,18 +5414,6 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
-	if m.ProtectsLostStores {
-		i--
-		if m.ProtectsLostStores {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xf8
-	}
 	if m.LargestShardBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LargestShardBytes))
 		i--
@@ -8163,9 +8147,6 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.LargestShardBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LargestShardBytes))
-	}
-	if m.ProtectsLostStores {
-		n += 3
 	}
 	if m.LogPosition != nil {
 		l = m.LogPosition.SizeVT()
@@ -14439,26 +14420,6 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 63:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProtectsLostStores", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ProtectsLostStores = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogPosition", wireType)
@@ -24129,26 +24090,6 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 63:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ProtectsLostStores", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.ProtectsLostStores = bool(v != 0)
 		case 70:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LogPosition", wireType)

@@ -57,7 +57,7 @@ func (x *Topology) CheckLostNodes() error {
 	if len(nodeIDs) == 0 {
 		return nil
 	}
-	return fmt.Errorf(`the cluster cannot be upgraded, because an earlier release has declared nodes %v lost: start this node with the previous release, `+
+	return fmt.Errorf(`the cluster cannot be upgraded, because an earlier release has declared nodes %v lost: start this node with release 9b471f3, `+
 		`start each lost node with an empty data directory or run "onelog node remove" for it, and upgrade once "onelog status --check" passes`, nodeIDs)
 }
 
