@@ -25,10 +25,11 @@ type csvConverter struct {
 	// quota bounds the memory of a record, whose quote may never end.
 	quota  io.LimitedReader
 	reader *csv.Reader
-	// header is as written, and columns has its names in lower case. An unnamed column has "".
-	header, columns []string
-	output          bytes.Buffer
-	lineCount       int
+	source csvSource
+	// columns has the header's names in lower case. An unnamed column has "".
+	columns   []string
+	output    bytes.Buffer
+	lineCount int
 	// err follows output.
 	err error
 }
@@ -79,7 +80,7 @@ func (c *csvConverter) createReader() error {
 	if !bytes.HasSuffix(firstLine, []byte("\r")) {
 		c.quota.R = &crlfPreserver{input: buffered}
 	}
-	c.reader = csv.NewReader(&c.quota)
+	c.reader = csv.NewReader(io.TeeReader(&c.quota, &c.source.unread))
 	c.reader.FieldsPerRecord, c.reader.ReuseRecord = -1, true
 	index := bytes.IndexAny(start, ",;\t|")
 	if index >= 0 {
@@ -97,6 +98,7 @@ func (c *csvConverter) convertRecord() error {
 	}
 	c.quota.N = maxLineSize
 	fields, err := c.reader.Read()
+	c.source.advanceTo(c.reader.InputOffset())
 	parseError, isParseError := errors.AsType[*csv.ParseError](err)
 	switch {
 	case isParseError:
@@ -128,7 +130,6 @@ func (c *csvConverter) skipToLine(lineNumber int) {
 }
 
 func (c *csvConverter) parseHeader(fields []string) error {
-	c.header = slices.Clone(fields)
 	for _, field := range fields {
 		name := strings.ToLower(field)
 		switch {
@@ -154,10 +155,10 @@ func (c *csvConverter) parseHeader(fields []string) error {
 // writeLine omits empty fields. If that leaves no value, the value is empty.
 func (c *csvConverter) writeLine(fields []string) (err error) {
 	switch {
+	case isHeader(fields):
+		return errors.New("the header is repeated: import each file separately")
 	case len(fields) != len(c.columns):
 		return fmt.Errorf("the record has %d fields, and the header has %d: put a field that contains %q in quotes", len(fields), len(c.columns), c.reader.Comma)
-	case strings.TrimPrefix(fields[0], byteOrderMark) == c.header[0] && slices.Equal(fields[1:], c.header[1:]):
-		return errors.New("the header is repeated: import each file separately")
 	}
 	line, hasValue := append(c.output.AvailableBuffer(), '{'), false
 	for index, field := range fields {
@@ -167,6 +168,9 @@ func (c *csvConverter) writeLine(fields []string) (err error) {
 		}
 		if name == "" {
 			return fmt.Errorf("column %d has a field, but no name in the header", index+1)
+		}
+		if cause := findFileSyntax(name, field, c.reader.Comma); cause != "" && !c.source.isQuoted(c.reader.FieldPos(index)) {
+			return fmt.Errorf("column %s %s, or put the field in quotes to store it as written", name, cause)
 		}
 		line = append(append(append(line, '"'), name...), `":`...)
 		line, err = jsontext.AppendQuote(line, field)

@@ -54,6 +54,25 @@ func TestImport_KeepsQuotedCRLFInCSVWhoseLinesEndInLF(t *testing.T) {
 	}
 }
 
+func TestImport_StoresQuotedFieldsAndOrdinaryNumbersAsWritten(t *testing.T) {
+	text, expected := "key,value\n", map[string]string{}
+	for index := range 500 {
+		for _, value := range []string{"9.00012E+14", `\N`, byteOrderMark + "1", "1\r", "1\x1a"} {
+			key := fmt.Sprint(index, "\r\n", len(expected))
+			text, expected[key] = text+"\n\""+key+"\",\""+value+"\"\n", value
+		}
+	}
+	for _, value := range []string{"100.0", "1e5", "123E+4", "value", `C:\new`} {
+		text, expected[value+"/"] = text+value+"/,"+value+"\n", value
+	}
+	for _, input := range []io.Reader{strings.NewReader(text), iotest.OneByteReader(strings.NewReader(text))} {
+		store := newMapStore(0)
+		_, err := Import(t.Context(), input, ImportOptions{Store: store, IsCSV: true})
+		require.NoError(t, err)
+		require.Equal(t, expected, store.values)
+	}
+}
+
 func TestImport_NamesTheLineAndCauseOfInvalidCSV(t *testing.T) {
 	const start = "key,value\na,\"1\n2\"\n\n"
 	for _, test := range []struct{ text, expected string }{
@@ -71,6 +90,17 @@ func TestImport_NamesTheLineAndCauseOfInvalidCSV(t *testing.T) {
 		{start + "b,\"" + strings.Repeat("x\n", maxLineSize), "line 5: the record is longer"},
 		{start + "b," + strings.Repeat("x", 2*maxLineSize), "line 5: the record is longer"},
 		{start + start, "line 5: the header is repeated"},
+		{start + "VALUE,Key\n", "line 5: the header is repeated"},
+		{start + byteOrderMark + "key,value,ttl\n", "line 5: the header is repeated"},
+		{start + byteOrderMark + "b,1\n", "line 5: column key starts with a byte order mark"},
+		{start + "b,1\r\r\n", "line 5: column value has a CR"},
+		{start + "b,1\x1a", "line 5: column value ends in Ctrl-Z"},
+		{start + "9.00012E+14,\"1\"\n", `line 5: column key is "9.00012E+14"`},
+		{start + "\"b\nc\",1e+16\n", `line 5: column value is "1e+16"`},
+		{"key;value\r\na;-1,23457E+11\r\n", `line 2: column value is "-1,23457E+11"`},
+		{"key,value,version\na,1,1.79958E15\n", `line 2: column version is "1.79958E15"`},
+		{start + "b,\\N\n", `line 5: column value is \N`},
+		{"key\tvalue\na\tC:\\\\dir\n", "line 2: column value has a backslash escape"},
 	} {
 		_, err := Import(t.Context(), strings.NewReader(test.text), ImportOptions{IsCSV: true})
 		require.ErrorContains(t, err, test.expected)
