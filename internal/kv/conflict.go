@@ -22,6 +22,8 @@ const (
 	NeedsVotes
 	// NeedsLock means that Task.GetWaiter is queued at a key, and should be parked.
 	NeedsLock
+	// NeedsEntry means that the expiries of the task's records have filled the open entry, and continue in the next.
+	NeedsEntry
 )
 
 // TakeObstacle follows an evaluation that has not ended.

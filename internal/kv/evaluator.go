@@ -110,6 +110,12 @@ func (e *Evaluator) OpenEntry(now uint64) {
 // GetEntrySize returns the size of the open entry, or 0.
 func (e *Evaluator) GetEntrySize() int { return len(e.entry) }
 
+// IsEntryFull reports whether the open entry must be sealed before it takes more.
+//
+// Invariant: the effects of one request, on_expiry or step of an erasure begin only in an entry that is not
+// full. So no entry exceeds the limit by more than one on_expiry and one request, whose sizes validation bounds.
+func (e *Evaluator) IsEntryFull() bool { return len(e.entry) >= e.host.GetEntrySizeLimit() }
+
 // RequestChecksum makes every replica checksum its state after the open entry.
 func (e *Evaluator) RequestChecksum() { e.entry[0] |= flagChecksum }
 

@@ -12,7 +12,7 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// maxExpiryCount bounds the records that a task expires at once, and so its entry to about the size of the largest request's.
+// maxExpiryCount bounds the records that a task has pending.
 const maxExpiryCount = 256
 
 // expiryWork is the due records that a task has found. A record with on_expiry is due from its deadline on.
@@ -133,13 +133,22 @@ func (w *expiryWork) fetchRecords(reader RecordReader, keyBuffer []byte) error {
 	return nil
 }
 
-// ExpireRecords adds the expiry of the task's due records to the open entry. It returns false if
-// some of them meet an obstacle: see Task.TakeObstacle.
+// ExpireRecords adds the expiry of the task's due records to the open entry, until that is full. It returns false if
+// some of them meet an obstacle: see Task.TakeObstacle. A sweep leaves what does not fit to the next sweep.
 func (e *Evaluator) ExpireRecords(task *Task, now uint64, scratch *Scratch) bool {
 	if task.IsSweep() && task.expiries.sweep.erasure != nil {
 		e.logErasureStep(task.expiries.sweep.erasure, now, scratch)
 	} else if task.HasDueRecords() {
-		task.expiries.pending = slices.DeleteFunc(task.expiries.pending, func(pending *expiryTask) bool { return e.expireRecord(pending, task, now, scratch) })
+		task.expiries.pending = slices.DeleteFunc(task.expiries.pending, func(pending *expiryTask) bool {
+			return !e.IsEntryFull() && e.expireRecord(pending, task, now, scratch)
+		})
+	}
+	if task.HasDueRecords() && e.IsEntryFull() {
+		if work := task.expiries; work.sweep != nil {
+			work.sweep.nextPosition, work.pending = work.pending[0].timerKey[keyspace.PrefixSize:], nil
+		} else if task.obstacle == NeedsFetch {
+			task.obstacle = NeedsEntry
+		}
 	}
 	return !task.HasDueRecords()
 }

@@ -46,7 +46,11 @@ func (s *testShard) scanTimers() *Task {
 		return nil
 	}
 	task, view := &Task{}, &boundedView{records: s.listRecords()}
-	s.evaluator.BeginSweep(task, s.now, 1)
+	// Each step of an erasure takes the least that it can.
+	limit := s.entrySizeLimit
+	s.entrySizeLimit = 1
+	s.evaluator.BeginSweep(task, s.now)
+	s.entrySizeLimit = limit
 	view.lower, view.upper = task.GetScanBounds()
 	_, _, err := task.ScanRecords(view, s.state.time, s.now)
 	require.NoError(s.t, err)
@@ -71,6 +75,28 @@ func (s *testShard) sweepAll() {
 		}
 		s.applyAll()
 	}
+}
+
+func TestSweep_EndsAtAFullEntryAndTheNextContinues(t *testing.T) {
+	const holdCount, limit = 100, 16 << 10
+	shard := newTestShard(t)
+	for index := range holdCount {
+		hold := buildHold(t, fmt.Sprint("{p}/hold/", index), 100, 0)
+		onExpiry := []*onelogv1.Operation{
+			{Type: request.Increment, Key: []byte(refundKey), Delta: 1}, {Type: request.Put, Key: fmt.Append(nil, "{p}/receipt/", index), Value: make([]byte, 4000)},
+		}
+		hold.Operations[0].Type, hold.Operations[0].OnExpiry = request.Put, nil
+		require.Nil(t, request.SetOnExpiry(hold.Operations[0], onExpiry))
+		shard.executeRequest(hold)
+	}
+	shard.flushAll()
+	firstEntryIndex := len(shard.log)
+	shard.now, shard.entrySizeLimit = shard.now+100, limit
+	shard.sweepAll()
+	for _, entry := range shard.log[firstEntryIndex:] {
+		require.Less(t, len(entry), limit+5000)
+	}
+	require.Equal(t, fmt.Sprint(holdCount), string(shard.readRecord(refundKey).Value))
 }
 
 func TestOnExpiry_RunsBeforeTheFirstReadAtItsDeadline(t *testing.T) {

@@ -2,7 +2,9 @@ package kv
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/stretchr/testify/require"
@@ -69,6 +71,8 @@ type testShard struct {
 	steppedMs     int64
 	formatVersion uint32
 	sessionBudget int
+	// entrySizeLimit is 0 unless the test seals each full entry.
+	entrySizeLimit int
 
 	engine                    mapEngine
 	flushedState, frozenState *nodev1.AppliedState
@@ -91,6 +95,7 @@ func newTestShard(t require.TestingT) *testShard {
 func (s *testShard) GetElapsedMilli() int64   { return int64(s.now) - s.steppedMs }
 func (s *testShard) GetServiceMilli() int64   { return s.GetElapsedMilli() }
 func (s *testShard) GetSessionBudget() int    { return s.sessionBudget }
+func (s *testShard) GetEntrySizeLimit() int   { return cmp.Or(s.entrySizeLimit, math.MaxInt) }
 func (s *testShard) GetFormatVersion() uint32 { return s.formatVersion }
 
 func newTask(request *onelogv1.Request) *Task {

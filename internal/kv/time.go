@@ -24,6 +24,8 @@ type Host interface {
 	GetElapsedMilli() int64
 	// GetServiceMilli returns monotonic milliseconds that stand still while the shard cannot answer.
 	GetServiceMilli() int64
+	// GetEntrySizeLimit returns the size at which the open entry is full.
+	GetEntrySizeLimit() int
 	// GetSessionBudget returns the bytes that the node can afford for the session table of one replica.
 	GetSessionBudget() int
 }

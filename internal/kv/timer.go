@@ -130,12 +130,12 @@ func (s *State) MayNeedSweep() bool { return len(s.timerPrefix) > 0 || len(s.era
 
 // BeginSweep prepares a zero task as a scan of the timers or a step of an erasure, right after IsSweepDue. The caller
 // takes the task's view before it applies another entry, and runs one sweep at a time.
-func (e *Evaluator) BeginSweep(task *Task, now uint64, maxStepSize int) {
+func (e *Evaluator) BeginSweep(task *Task, now uint64) {
 	prefix := e.state.timerPrefix
 	task.Request = &onelogv1.Request{Scan: &onelogv1.ScanRequest{}}
 	e.timers.wasErasure = e.erasurePosition.partitionKey != nil && (!e.timers.wasErasure || !e.isTimerDue(now))
 	if e.timers.wasErasure {
-		task.expiries = &expiryWork{sweep: e.newErasureSweep(maxStepSize)}
+		task.expiries = &expiryWork{sweep: e.newErasureSweep(e.host.GetEntrySizeLimit())}
 		return
 	}
 	task.expiries = &expiryWork{sweep: &sweepRange{

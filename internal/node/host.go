@@ -74,9 +74,12 @@ func (w *worker) GetLogRoom() int64 {
 	return room / int64(len(w.store.workers))
 }
 
+// maxEntrySize ends an entry. One request can take it past that.
+const maxEntrySize = 256 << 10
+
 // GetEntrySizeLimit lets one entry of each worker fit in the log's reserve, because a replica that is not throttled takes an entry of any size.
 func (w *worker) GetEntrySizeLimit() int {
-	return int(w.store.log.GetSegmentSize()) / 8 / len(w.store.workers)
+	return min(maxEntrySize, int(w.store.log.GetSegmentSize())/8/len(w.store.workers))
 }
 
 // getLogRoom assumes that the other workers, whose batches it cannot see, append as much.

@@ -83,6 +83,7 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 	counters["table_reused_bytes"], counters["run_merge_bytes"] = tables.ReusedBytes, tables.RunMergeBytes
 	counters["idempotency_table_reads"] = tables.ResultReadCount
 	counters["peer_frames"], counters["peer_bytes"] = s.transport.GetSentCounts()
+	counters["peer_dropped_frames"] = s.transport.GetDroppedFrameCount()
 }
 
 // describeProblem returns the most urgent problem, or "".

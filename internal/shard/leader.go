@@ -102,6 +102,13 @@ func (s *Shard) proposeEntry() {
 	}
 }
 
+// proposeFullEntry follows each evaluation, also one that has met an obstacle after it has added expiries.
+func (s *Shard) proposeFullEntry() {
+	if s.leader.evaluator.IsEntryFull() {
+		s.proposeEntry()
+	}
+}
+
 // finishProposal runs after the oldest proposed entry was applied.
 func (s *Shard) finishProposal(data []byte) {
 	l := s.leader

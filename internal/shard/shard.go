@@ -29,7 +29,7 @@ type Host interface {
 	MayBeRestoring() bool
 	// GetSessionBudget implements kv.Host.
 	GetSessionBudget() int
-	// GetEntrySizeLimit returns the size at which an entry must end, so that the log stays within its budgets.
+	// GetEntrySizeLimit implements kv.Host.
 	GetEntrySizeLimit() int
 	// FetchRecords runs task.FetchRecords and calls s.ResumeTask.
 	FetchRecords(s *Shard, task *Task)

@@ -22,8 +22,9 @@ import (
 )
 
 const (
-	testStoreID     = 1
-	testClusterTime = 1 << 40
+	testStoreID        = 1
+	testClusterTime    = 1 << 40
+	testEntrySizeLimit = 256 << 10
 )
 
 // testGroup is one shard whose messages a test filters. Its nodes offer no streams and never fail.
@@ -71,7 +72,7 @@ func (h *testHost) GetClusterTime() uint64               { return h.clusterTime 
 func (h *testHost) GetFormatVersion() uint32             { return format.CurrentVersion }
 func (h *testHost) MayBeRestoring() bool                 { return h.isRestoring }
 func (h *testHost) GetSessionBudget() int                { return math.MaxInt }
-func (h *testHost) GetEntrySizeLimit() int               { return math.MaxInt }
+func (h *testHost) GetEntrySizeLimit() int               { return testEntrySizeLimit }
 func (h *testHost) GetRandom() uint64                    { return 0 }
 func (h *testHost) IsLightlyLoaded() bool                { return false }
 func (h *testHost) IsUnfit() bool                        { return false }

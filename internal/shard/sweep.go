@@ -36,7 +36,7 @@ func (s *Shard) startSweep() {
 		return
 	}
 	l.sweeper.task = &Task{Shard: s.GetShard(), viewTime: new(s.state.GetShardTime())}
-	l.evaluator.BeginSweep(&l.sweeper.task.Task, now, min(maxEntryBytes, s.host.GetEntrySizeLimit()))
+	l.evaluator.BeginSweep(&l.sweeper.task.Task, now)
 	s.host.ScanRecords(s, l.sweeper.task)
 }
 

@@ -12,12 +12,8 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-const (
-	// maxEntryBytes ends an entry. One request can take it past that.
-	maxEntryBytes = 256 << 10
-	// maxFetchCount bounds the fetches that flushes can invalidate for one task.
-	maxFetchCount = 16
-)
+// maxFetchCount bounds the fetches that flushes can invalidate for one task.
+const maxFetchCount = 16
 
 // Sink receives the response to a request.
 type Sink interface {
@@ -127,15 +123,14 @@ func (s *Shard) evaluateTask(task *Task) {
 	}
 	if task.Request.Scan == nil && !task.ReserveResponse(task.response) {
 		// Only a replay, which has no effect, exceeds what evaluation has reserved.
+		s.proposeFullEntry()
 		s.finishTask(task, task.NewMemoryRefusal())
 		return
 	}
 	task.entryNumber = l.sealedCount
 	task.Trace.enterStage(StageCommit)
 	l.proposed.Push(task)
-	if l.evaluator.GetEntrySize() >= min(maxEntryBytes, s.host.GetEntrySizeLimit()) {
-		s.proposeEntry()
-	}
+	s.proposeFullEntry()
 }
 
 func (s *Shard) finishProposedTask(task *Task) {

@@ -84,7 +84,11 @@ func (s *Shard) GetOldestIntent() (intent *nodev1.Intent, ageMs uint64) {
 
 // suspendTask takes a task whose evaluation has met an obstacle.
 func (s *Shard) suspendTask(task *Task) {
+	s.proposeFullEntry()
 	switch task.TakeObstacle() {
+	case kv.NeedsEntry:
+		task.fetchCount = 0
+		s.addWaiting(task)
 	case kv.NeedsFetch:
 		s.fetchRecords(task)
 	case kv.NeedsVotes:

@@ -178,13 +178,14 @@ func (c *connection) HandleNotification() {}
 // HandleClose implements eventloop.Handler.
 func (c *connection) HandleClose(cause error) { c.closed <- cause }
 
-// sendFrame fills the header of a frame and sends it. It drops the frame if the peer
+// sendFrame fills the header of a frame and sends it. It counts, logs and drops the frame if the peer
 // has not read earlier ones. Raft sends its messages again.
 func (c *connection) sendFrame(frame []byte) {
-	if c.socket.GetUnsentSize()+len(frame) > maxQueueBytes {
+	t := c.peer.transport
+	if unsentSize := c.socket.GetUnsentSize(); unsentSize+len(frame) > maxQueueBytes {
+		t.recordDroppedFrame(c.peer.nodeID, len(frame), unsentSize)
 		return
 	}
-	t := c.peer.transport
 	frameTime, flags := t.readFrameTime()
 	flags |= Flags(t.flags.Load()) ^ FlagDeclinesLeadership
 	if c.peer.isRequired() {

@@ -73,9 +73,10 @@ type Transport struct {
 	tickCount                     atomic.Int64
 	flags                         atomic.Uint32
 	sentFrameCount, sentByteCount atomic.Uint64
+	droppedFrameCount             atomic.Uint64
 	isDialingForbidden            atomic.Bool
 	dialWake                      chan struct{}
-	warnings                      rate.Sometimes
+	warnings, dropWarnings        rate.Sometimes
 	// isBlocked is set while a loop makes no progress. watchedLoops belongs to the ticker.
 	isBlocked    atomic.Bool
 	watchedLoops []watchedLoop
@@ -94,7 +95,8 @@ type Transport struct {
 func New(ctx context.Context, config Config) (*Transport, error) {
 	t := &Transport{
 		ctx: ctx, config: config, startTime: time.Now(), clusterClock: clock.NewCluster(), dialWake: make(chan struct{}, 1),
-		warnings: rate.Sometimes{Interval: RequirementDuration}, persistedSightings: config.Log.GetNodeState(),
+		warnings: rate.Sometimes{Interval: RequirementDuration}, dropWarnings: rate.Sometimes{Interval: RequirementDuration},
+		persistedSightings: config.Log.GetNodeState(),
 	}
 	for _, loop := range config.Loops {
 		t.WatchLoop(loop)
@@ -165,6 +167,17 @@ func (t *Transport) getElapsedTime() time.Duration { return time.Since(t.startTi
 // GetSentCounts returns the frames and bytes sent so far.
 func (t *Transport) GetSentCounts() (frameCount, byteCount uint64) {
 	return t.sentFrameCount.Load(), t.sentByteCount.Load()
+}
+
+// GetDroppedFrameCount returns the number of frames that did not fit in the queue of their connection.
+func (t *Transport) GetDroppedFrameCount() uint64 { return t.droppedFrameCount.Load() }
+
+func (t *Transport) recordDroppedFrame(nodeID uint32, frameSize, unsentSize int) {
+	count := t.droppedFrameCount.Add(1)
+	t.dropWarnings.Do(func() {
+		t.config.Logger.Warn("dropped a frame that exceeds the queue of a peer's connection", "peer_node_id", nodeID,
+			"frame_bytes", frameSize, "unsent_bytes", unsentSize, "limit_bytes", maxQueueBytes, "dropped_frame_count", count)
+	})
 }
 
 func (t *Transport) logConnectionError(address string, err error) {
