@@ -142,13 +142,21 @@ func (t *Task) listClaims(scratch *Scratch) {
 	}
 }
 
+func canExpire(record keyspace.Record) bool {
+	return record.ExpiresAt != 0 || len(record.Extension) > 0
+}
+
+// excludesReads reports whether even a read of record needs an exclusive claim. Nobody may find
+// a record expired before the outcome of an intent that has read it, and the engine may drop it meanwhile.
+func (t *Task) excludesReads(record keyspace.Record) bool {
+	return canExpire(record) && t.Request.Step.GetType() == request.Prepare
+}
+
 func (t *Task) newClaim(index int, operation *onelogv1.Operation, record keyspace.Record) lock.Claim {
-	// Nobody may find a record expired before the outcome of an intent that has read it, and the engine may drop it meanwhile.
-	canExpire := record.ExpiresAt != 0 || len(record.Extension) > 0
 	switch {
-	case request.IsReadOperation(operation) && (!canExpire || t.Request.Step.GetType() != request.Prepare):
+	case request.IsReadOperation(operation) && !t.excludesReads(record):
 		return lock.Claim{Key: operation.Key, Mode: lock.Shared}
-	case operation.Type != request.Increment || !t.lookups[index].omitsResult || canExpire:
+	case operation.Type != request.Increment || !t.lookups[index].omitsResult || canExpire(record):
 	case record.Version == 0 && (operation.TtlMs != 0 || operation.Condition != onelogv1.Condition_CONDITION_NONE):
 		// The result depends on which increment creates the key.
 	default:

@@ -63,35 +63,53 @@ func (e *Evaluator) checkPart(task *Task) *onelogv1.Response {
 	}
 }
 
-// holdPart takes the response to the operations of a prepare or lock, and locks their keys unless one has failed.
+// holdPart takes the response to the operations of a prepare or lock, and locks the keys on which it depends.
 func (e *Evaluator) holdPart(task *Task, response *onelogv1.Response, now uint64, scratch *Scratch) {
-	step := task.Request.Step
+	step, operations := task.Request.Step, task.Request.Operations
+	if response.Outcome != request.Applied {
+		operations = operations[:response.FailedIndex+1]
+		task.keepReadClaims(response, scratch)
+	}
 	switch {
-	case response.Outcome != request.Applied:
 	case step.Type == request.Lock:
 		holder := e.newHolder(step, max(rand.Uint64(), 1), scratch)
-		for index, result := range response.Results {
-			holder.Size += storedOverhead + len(task.Request.Operations[index].Key)
+		for index, operation := range operations {
+			holder.Size += storedOverhead + len(operation.Key)
 			// A record that is still due has a suspended or failing on_expiry, which cannot run under the lock.
-			if expiry := GetVisibleExpiry(scratch.records[index]); result.Version != 0 && expiry != 0 && !isDue(scratch.records[index], now) &&
+			record := scratch.records[index]
+			if expiry := GetVisibleExpiry(record); expiry != 0 && !record.IsExpired(e.state.time.Deadline) && !isDue(record, now) &&
 				(holder.ValidUntil == 0 || expiry < holder.ValidUntil) {
 				holder.ValidUntil = expiry
 			}
 		}
 		e.locks.Grant(holder)
 		response.IntentId = holder.IntentID
+	case response.Outcome != request.Applied:
+		response.IntentId = e.logIntent(step, scratch, func() { appendReadClaims(scratch) })
 	default:
-		response.IntentId = e.logIntent(task, scratch)
+		response.IntentId = e.logIntent(step, scratch, func() { e.appendWrites(task, scratch) })
 		if !slices.ContainsFunc(task.lookups, func(used lookup) bool { return !used.omitsResult }) {
 			response.Results = nil
 		}
 	}
 }
 
-// logIntent logs scratch.writes as an intent, and returns its ID. That is a version of its own, above those of its records.
-func (e *Evaluator) logIntent(task *Task, scratch *Scratch) uint64 {
-	step, changes := task.Request.Step, scratch.writes
+// logIntent logs an intent with the writes that appendWrites adds to scratch.response, and returns its ID.
+// That is a version of its own, above those of its records.
+func (e *Evaluator) logIntent(step *onelogv1.Step, scratch *Scratch, appendWrites func()) uint64 {
 	scratch.response = appendSlot(scratch.response[:0], step.SenderSlot)
+	appendWrites()
+	e.lastVersion++
+	e.entry = wire.AppendBytes(binary.AppendUvarint(appendAttemptEffect(e.entry, tagIntent, step.AttemptId), e.lastVersion), scratch.response)
+	holder := e.newHolder(step, e.lastVersion, scratch)
+	holder.IsLogged, holder.Size = true, storedOverhead+len(scratch.response)
+	e.locks.Grant(holder)
+	return holder.IntentID
+}
+
+// appendWrites encodes the operations of a part that has succeeded, with the records in scratch.writes.
+func (e *Evaluator) appendWrites(task *Task, scratch *Scratch) {
+	changes := scratch.writes
 	// Every operation has a write, so the first key has the slot by which the home knows the part.
 	for index, operation := range task.Request.Operations {
 		claim := &scratch.claims[scratch.claimIndexes[index]]
@@ -109,12 +127,6 @@ func (e *Evaluator) logIntent(task *Task, scratch *Scratch) uint64 {
 		}
 		scratch.response = appendIntentWrite(scratch.response, &write)
 	}
-	e.lastVersion++
-	e.entry = wire.AppendBytes(binary.AppendUvarint(appendAttemptEffect(e.entry, tagIntent, step.AttemptId), e.lastVersion), scratch.response)
-	holder := e.newHolder(step, e.lastVersion, scratch)
-	holder.IsLogged, holder.Size = true, storedOverhead+len(scratch.response)
-	e.locks.Grant(holder)
-	return holder.IntentID
 }
 
 // LockRead follows a State.ReadRecords that has answered a lock step, for which MustEvaluateRead is false.

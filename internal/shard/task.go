@@ -119,7 +119,7 @@ func (s *Shard) evaluateTask(task *Task) {
 	}
 	task.LeaveQueues()
 	if task.Transaction != nil {
-		l.coordinator.RecordEvaluation(task.Transaction, l.sealedCount)
+		l.coordinator.RecordEvaluation(task.Transaction, task.response, l.sealedCount)
 	}
 	if task.Request.Scan == nil && !task.ReserveResponse(task.response) {
 		// Only a replay, which has no effect, exceeds what evaluation has reserved.

@@ -197,11 +197,12 @@ func (s *Shard) meetsIntent(task *Task) bool {
 }
 
 // lockRead takes a lock step whose records the applied state has. The unlock confirms the term.
+// A failure confirms it at once, because a home of format version 5 does not wait for the unlock of a decline.
 func (s *Shard) lockRead(task *Task, now uint64) {
 	switch task.response = s.leader.evaluator.LockRead(&task.Task, task.response, now, &s.scratch.Evaluation); {
 	case task.response == nil:
 		s.suspendTask(task)
-	case task.response.IntentId != 0:
+	case task.response.Outcome == request.Applied:
 		s.finishTask(task, task.response)
 	default:
 		task.LeaveQueues()

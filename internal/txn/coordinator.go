@@ -37,11 +37,15 @@ type Host interface {
 // A read locks its keys in the other leaders' memory instead, and takes effect when the home reads its own.
 // It is answered once each of those leaders has confirmed that its locks and its term have lasted.
 //
+// A decline is a result like any other. A part that fails locks what it has read. The home keeps the intents of
+// all parts up to the failed operation until the decline's entry commits, or confirms their locks if it is a read.
+//
 // Invariants:
 //   - An intent commits only if a committed decision lists its ID. So a repeated prepare cannot apply twice.
 //   - Only the term that has begun an attempt can decide it, and only while the attempt is in attempts.
 //   - An attempt passes from attempts to decisions in the step that proposes its decision. It stays there, in later
 //     terms too, until each listed intent is resolved. So an intent whose attempt a confirmed leader finds in neither aborts.
+//   - No intent that a decline depends on aborts while the decline's entry can still commit.
 //   - A wounded attempt waits for no lock.
 type Coordinator struct {
 	host     Host
@@ -207,16 +211,36 @@ func (c *Coordinator) YieldIfWounded(t *Transaction) bool {
 	return true
 }
 
-// RecordEvaluation follows the evaluation of a transaction into the entry with entryNumber, which ends the attempt of a write.
-func (c *Coordinator) RecordEvaluation(t *Transaction, entryNumber uint64) {
+// RecordEvaluation follows the evaluation of a transaction to response in the entry with entryNumber, which ends the attempt of a write.
+func (c *Coordinator) RecordEvaluation(t *Transaction, response *onelogv1.Response, entryNumber uint64) {
 	switch {
 	case t.isRead || t.phase == phaseIdle:
-	case t.decision == nil:
+	case t.decision != nil:
+		c.removeAttempt(t)
+		c.addProposedDecision(t.decision, entryNumber)
+	case response.Outcome == request.Applied || c.keepReportedParts(t, response) == 0:
+		// Without a decision, an applied response is a stored one.
 		c.abortAttempt(t)
 	default:
 		c.removeAttempt(t)
-		c.addProposedDecision(t.decision, entryNumber)
+		c.addProposedDecision(t.newDecline(), entryNumber)
 	}
+}
+
+// keepReportedParts aborts the parts on which response does not depend, and counts the others that hold locks.
+// A failed part on a node of format version 5 holds none.
+func (c *Coordinator) keepReportedParts(t *Transaction, response *onelogv1.Response) (keptCount int) {
+	for index := range t.parts {
+		switch p := &t.parts[index]; {
+		case p.vote.intentID == 0:
+		case p.isReportedBy(response):
+			keptCount++
+		default:
+			c.abortPart(t, p, t.attemptID, p.vote.intentID)
+			p.vote.intentID = 0
+		}
+	}
+	return keptCount
 }
 
 // EndAttempt precedes the response to a transaction. It returns true if it takes the transaction, which is a read, to check its locks.
@@ -224,11 +248,11 @@ func (c *Coordinator) EndAttempt(t *Transaction, response *onelogv1.Response) (i
 	switch {
 	case t.phase == phaseIdle:
 		return false
-	case !t.isRead || response.Outcome != request.Applied:
+	case !t.isRead || response.Error != nil || c.keepReportedParts(t, response) == 0:
 		c.abortAttempt(t)
 		return false
 	}
-	t.phase, t.pendingCount = phaseUnlocking, len(t.parts)
+	t.phase, t.pendingCount = phaseUnlocking, 0
 	attemptID := t.attemptID
 	onResponse := func(unlocked *onelogv1.Response) {
 		switch {
@@ -243,8 +267,10 @@ func (c *Coordinator) EndAttempt(t *Transaction, response *onelogv1.Response) (i
 		}
 	}
 	for index := range t.parts {
-		p := &t.parts[index]
-		c.host.SendStep(request.ClassInternal, newStep(request.Unlock, p.slot, attemptID, p.vote.intentID), onResponse)
+		if p := &t.parts[index]; p.vote.intentID != 0 {
+			t.pendingCount++
+			c.host.SendStep(request.ClassInternal, newStep(request.Unlock, p.slot, attemptID, p.vote.intentID), onResponse)
+		}
 	}
 	return true
 }

@@ -13,13 +13,15 @@ import (
 // forgetDelayTicks is how long a finished decision waits for an entry that the shard proposes anyway.
 const forgetDelayTicks = 20
 
-// decision is a commit that some participant may not have logged.
+// decision is a commit that some participant may not have logged, or a decline whose entry is not applied.
 type decision struct {
 	attemptID uint64
 	parts     []*nodev1.Decision_Part
 	// entryNumber is valid until isApplied.
 	entryNumber uint64
 	isApplied   bool
+	// isDecline marks a decision that is not logged, and whose parts abort.
+	isDecline bool
 	// pendingCount counts the parts whose commit is not acknowledged.
 	pendingCount int
 
@@ -69,7 +71,19 @@ func (c *Coordinator) InheritDecision(logged *nodev1.Decision) {
 // RetireEntry follows the application of the entry with entryNumber.
 func (c *Coordinator) RetireEntry(entryNumber uint64) {
 	for c.proposed.GetCount() > 0 && c.proposed.Peek().entryNumber <= entryNumber {
-		c.sendCommits(c.proposed.Pop())
+		if applied := c.proposed.Pop(); applied.isDecline {
+			c.sendAborts(applied)
+		} else {
+			c.sendCommits(applied)
+		}
+	}
+}
+
+// sendAborts is not repeated, like abortPart.
+func (c *Coordinator) sendAborts(decline *decision) {
+	c.decisions.RemoveValue(decline.attemptID)
+	for _, part := range decline.parts {
+		c.host.SendStep(request.ClassInternal, newStep(request.Abort, uint16(part.Slot), decline.attemptID, part.IntentId), ignoreResponse)
 	}
 }
 

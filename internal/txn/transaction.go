@@ -37,8 +37,10 @@ const (
 
 // part is the operations of a transaction in one shard other than its home.
 type part struct {
-	shard         uint32
-	slot          uint16
+	shard uint32
+	slot  uint16
+	// firstIndex is that of the first operation in the request.
+	firstIndex    uint8
 	operations    []*onelogv1.Operation
 	maxResultSize uint32
 	vote          vote
@@ -55,6 +57,11 @@ type vote struct {
 }
 
 func (p *part) hasVote() bool { return p.vote.outcome != onelogv1.Outcome_OUTCOME_UNSPECIFIED }
+
+// isReportedBy reports whether response depends on the state that the part has read.
+func (p *part) isReportedBy(response *onelogv1.Response) bool {
+	return response.Outcome == request.Applied || uint32(p.firstIndex) <= response.FailedIndex
+}
 
 // route locates an operation in Transaction.parts.
 type route struct {
@@ -105,7 +112,7 @@ func (t *Transaction) AddOperation(index int, operation *onelogv1.Operation, slo
 	shard := keyspace.GetShard(slot, shardCount)
 	partIndex := slices.IndexFunc(t.parts, func(other part) bool { return other.shard == shard })
 	if partIndex < 0 {
-		partIndex, t.parts = len(t.parts), append(t.parts, part{shard: shard, slot: slot})
+		partIndex, t.parts = len(t.parts), append(t.parts, part{shard: shard, slot: slot, firstIndex: uint8(index)})
 	}
 	p := &t.parts[partIndex]
 	if p.operations == nil && partIndex == 0 {
@@ -131,15 +138,18 @@ func (t *Transaction) HasPartIn(matches func(shard uint32) bool) bool {
 func (t *Transaction) GetAttemptID() uint64 { return t.attemptID }
 
 // GetVote returns what another shard has answered to the operation at index: its result, or the response that ends the
-// transaction. Both are nil if that shard has no results, if a later one of its operations has failed, or if the other
-// votes exceed request.MaxResultSize.
+// transaction. Both are nil if that shard has no results, or if a later one of its operations has failed.
 func (t *Transaction) GetVote(index int) (result *onelogv1.Result, failure *onelogv1.Response) {
 	if !t.HasVotes() {
 		panic("a transaction is evaluated without its votes")
 	}
 	route := t.routes[index]
 	switch p := &t.parts[route.partNumber-1]; {
-	case !p.hasVote(), p.vote.outcome == request.Applied && len(p.vote.results) == 0:
+	case !p.hasVote():
+		// No later operation may decline the transaction, because this one may fail.
+		return nil, request.NewRefusal(0, request.NewError(onelogv1.ErrorCode_ERROR_CODE_TOO_LARGE,
+			"the values read are at least %d bytes, the limit is %d", t.GetVoteBytes(), request.MaxResultSize))
+	case p.vote.outcome == request.Applied && len(p.vote.results) == 0:
 		return nil, nil
 	case p.vote.outcome == request.Applied:
 		return p.vote.results[route.position], nil
@@ -166,7 +176,7 @@ func (t *Transaction) Decide(logged *nodev1.Decision) {
 	d.parts = d.inlinePointers[:0]
 	for index := range t.parts {
 		p, decided := &t.parts[index], &d.inlinePart
-		if !t.HasVotes() || p.vote.intentID == 0 {
+		if !t.HasVotes() || p.vote.outcome != request.Applied {
 			panic("a transaction commits without an intent of each part")
 		}
 		if index > 0 {
@@ -175,4 +185,15 @@ func (t *Transaction) Decide(logged *nodev1.Decision) {
 		decided.Slot, decided.IntentId, d.parts = uint32(p.slot), p.vote.intentID, append(d.parts, decided)
 	}
 	t.decision, logged.HomeSlot, logged.Parts = d, uint32(t.homeSlot), d.parts
+}
+
+// newDecline returns the decision that aborts the remaining intents once the open entry has committed.
+func (t *Transaction) newDecline() *decision {
+	d := &decision{attemptID: t.attemptID, isDecline: true}
+	for index := range t.parts {
+		if p := &t.parts[index]; p.vote.intentID != 0 {
+			d.parts = append(d.parts, &nodev1.Decision_Part{Slot: uint32(p.slot), IntentId: p.vote.intentID})
+		}
+	}
+	return d
 }

@@ -79,6 +79,21 @@ var transactionMutations = []mutation{
 		tests:        []testName{stepCrashTest},
 	},
 	{
+		name:         "failed_part_holds_no_lock",
+		replacements: []replacement{{"internal/kv/intent.go", "		task.keepReadClaims(response, scratch)\n", "return\n"}},
+		tests:        []testName{nameSimulationTest("TestDecline_ReportsOneInstantIfItsFailedPartIsOverwritten")},
+	},
+	{
+		name:         "abort_precedes_the_commit_of_its_decline",
+		replacements: []replacement{{"internal/txn/coordinator.go", "case response.Outcome == request.Applied || c.keepReportedParts(t, response) == 0:", "case true:"}},
+		tests:        []testName{nameSimulationTest("TestDecline_KeepsItsPartsLockedUntilItsEntryCommits")},
+	},
+	{
+		name:         "declined_read_ignores_lost_lock",
+		replacements: []replacement{{"internal/txn/coordinator.go", "!t.isRead || response.Error != nil", "!t.isRead || response.Outcome != request.Applied"}},
+		tests:        []testName{nameSimulationTest("TestDecline_OfAReadIsRepeatedIfAnEarlierPartHasLostItsLock")},
+	},
+	{
 		name:         "read_ignores_intents",
 		replacements: []replacement{{"internal/shard/task.go", "if s.meetsIntent(task) {", "if false {"}},
 		tests:        []testName{visibilityTest, contentionTest},

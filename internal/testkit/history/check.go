@@ -132,6 +132,9 @@ func Check(calls History, options CheckOptions) (*Report, error) {
 	}
 	serializable, conserved := checkTransactions(calls)
 	checkFloors(ledgerCalls, &conserved)
+	outcomes := CheckOutcomes(ledgerCalls)
+	serializable.ViolationCount += outcomes.ViolationCount
+	serializable.Examples = append(serializable.Examples, outcomes.Examples...)
 	report.Checks = append(report.Checks, serializable, conserved)
 	for _, result := range report.Checks {
 		report.ViolationCount += result.ViolationCount

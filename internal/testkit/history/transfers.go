@@ -51,6 +51,10 @@ func (l ledger) generateRequest(random *rand.Rand, value string, isFirst bool) *
 		if choice == 0 {
 			operations[1].Delta--
 			operations = append(operations, l.newIncrement(random, accounts[2], 1))
+		} else if choice == 1 {
+			// With two floors, a decline also reports that the earlier one has held.
+			operations[1].Delta += amount
+			operations = append(operations, l.newIncrement(random, accounts[2], -amount))
 		}
 		random.Shuffle(len(operations), func(a, b int) { operations[a], operations[b] = operations[b], operations[a] })
 	case choice < 7:

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/testkit/history"
 	"github.com/dorellpay/onelog/internal/testkit/history/serializability"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -34,9 +36,14 @@ type transactionLoad struct {
 	// stop ends the callers, and waits for the outcomes of their last requests.
 	stop       func()
 	valueCount atomic.Uint64
+	// hasConditions adds transactions with several conditions.
+	hasConditions atomic.Bool
 
 	mutex   sync.Mutex
 	history []serializability.Transaction
+	calls   history.History
+	// searchedCount counts the responses that history.CheckOutcomes has covered.
+	searchedCount int
 	// transferCount counts the applied transfers, and declinedCount those that have met a floor.
 	transferCount, declinedCount int
 	// maxLatency is that of the slowest request.
@@ -123,6 +130,28 @@ func (l *transactionLoad) drawRegisterUpdate(random *rand.Rand) (operations []*o
 	return operations
 }
 
+// drawConditions creates, deletes or checks some registers, or debits two accounts, so that any operation can be the one that fails.
+func (l *transactionLoad) drawConditions(random *rand.Rand) (operations []*onelogv1.Operation) {
+	tags, operationType := l.drawAccounts(random, 3), pickOne(random, request.Put, request.Delete, request.Check, request.Check, request.Increment)
+	if operationType == request.Increment {
+		amount := 1 + random.Int64N(maxAmount)
+		operations = []*onelogv1.Operation{newDelta([]byte(tags[0]+"balance"), 2*amount), newDelta([]byte(tags[1]+"balance"), -amount), newDelta([]byte(tags[2]+"balance"), -amount)}
+		operations[1].Min, operations[2].Min = new(int64), new(int64)
+		return operations
+	}
+	for _, tag := range tags {
+		operation := newOperation(operationType, tag, "register")
+		if operationType == request.Check || random.IntN(4) == 0 {
+			operation.Condition = pickOne(random, onelogv1.Condition_CONDITION_ABSENT, onelogv1.Condition_CONDITION_PRESENT)
+		}
+		if operationType == request.Put {
+			operation.Value = l.newUniqueValue()
+		}
+		operations = append(operations, operation)
+	}
+	return operations
+}
+
 func (l *transactionLoad) newAudit(random *rand.Rand) (audit *onelogv1.Request) {
 	audit = &onelogv1.Request{}
 	for _, index := range random.Perm(len(l.tags)) {
@@ -135,6 +164,8 @@ func (l *transactionLoad) sendRandomRequest(random *rand.Rand) {
 	tag, consistency := l.drawAccounts(random, 1)[0], pickOne(random, linearizable, onelogv1.Consistency_CONSISTENCY_FOLLOWER)
 	var operations []*onelogv1.Operation
 	switch choice := random.IntN(20); {
+	case l.hasConditions.Load() && random.IntN(3) > 0:
+		operations = l.drawConditions(random)
 	case choice < 10:
 		operations = l.drawTransfer(random)
 	case choice < 13:
@@ -195,10 +226,11 @@ func (l *transactionLoad) recordResponse(message *onelogv1.Request, response *on
 	defer l.mutex.Unlock()
 	transaction := serializability.Transaction{StartTime: startTime, EndTime: time.Since(l.startTime), IsUnknown: response.Outcome == request.Unknown}
 	l.maxLatency = max(l.maxLatency, transaction.EndTime-startTime)
+	l.calls = append(l.calls, &history.Call{Request: message, Attempts: []history.Attempt{{CallTime: startTime, ReturnTime: transaction.EndTime, Response: response}}})
 	switch {
 	case response.Outcome == request.ConditionFailed:
 		l.declinedCount++
-		if failed := message.Operations[response.FailedIndex]; failed.Min == nil {
+		if failed := message.Operations[response.FailedIndex]; failed.Min == nil && !bytes.HasSuffix(failed.Key, []byte("register")) {
 			l.reportViolation("operation %d has failed without a floor: %v", response.FailedIndex, message)
 		}
 		return
@@ -235,6 +267,10 @@ func convertOperation(operation *onelogv1.Operation, result *onelogv1.Result) se
 	switch operation.Type {
 	case request.Get:
 		converted.Type, converted.Value, converted.HasValue = serializability.Read, string(result.Value), true
+	case request.Check:
+		converted.Type = serializability.Read
+	case request.Delete:
+		converted.Type = serializability.Delete
 	case request.Put:
 		converted.Type = serializability.Put
 	case request.Append:
@@ -307,4 +343,10 @@ func (l *transactionLoad) healAndCheck() {
 		l.reportViolation("%s: %s", finding.Kind, finding.Message)
 	}
 	require.Positive(l.t, result.AuditCount)
+	outcomes := history.CheckOutcomes(l.calls)
+	l.searchedCount = outcomes.CheckedCount
+	l.logEvent("the search for a serial order has covered %d responses of %d calls", l.searchedCount, len(l.calls))
+	for _, example := range outcomes.Examples {
+		l.reportViolation("%s", example)
+	}
 }

@@ -14,6 +14,20 @@ type Increment struct {
 	Min, Max int64
 }
 
+// NegateBounds takes an increment that exceeds a bound. It returns one without a delta, whose bound holds exactly while that is so.
+func (i *Increment) NegateBounds() Increment {
+	negated := Increment{Counter: i.Counter, Min: math.MinInt64, Max: math.MaxInt64}
+	// A limit that overflows is beyond every counter.
+	if i.Counter+i.Delta < i.Min {
+		if limit := i.Min - 1 - i.Delta; limit >= i.Counter {
+			negated.Max = limit
+		}
+	} else if limit := i.Max + 1 - i.Delta; limit <= i.Counter {
+		negated.Min = limit
+	}
+	return negated
+}
+
 // escrow describes the pending increments of one counter. Each may commit or abort, and may take effect before or
 // after any other that has overlapped it, because only its home knows the instant of its decision.
 //

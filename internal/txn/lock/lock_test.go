@@ -92,6 +92,24 @@ func TestEscrow_AgreesWithEverySubsetOfThePendingIncrements(t *testing.T) {
 	})
 }
 
+func TestNegateBounds_HoldsForExactlyTheCountersThatDeclineByTheSameBound(t *testing.T) {
+	numbers := rapid.OneOf(rapid.Int64Range(-9, 9), rapid.Int64Range(math.MinInt64, math.MinInt64+9), rapid.Int64Range(math.MaxInt64-9, math.MaxInt64))
+	rapid.Check(t, func(t *rapid.T) {
+		increment := Increment{Counter: numbers.Draw(t, "counter"), Delta: numbers.Draw(t, "delta"), Min: numbers.Draw(t, "min")}
+		increment.Max = max(increment.Min, numbers.Draw(t, "max"))
+		if getOutcome(big.NewInt(increment.Counter), increment) != "declined" {
+			return
+		}
+		other := big.NewInt(numbers.Draw(t, "other counter"))
+		sum := new(big.Int).Add(other, big.NewInt(increment.Delta))
+		exceedsBound := sum.Cmp(big.NewInt(increment.Max)) > 0
+		if increment.Counter+increment.Delta < increment.Min {
+			exceedsBound = sum.Cmp(big.NewInt(increment.Min)) < 0
+		}
+		require.Equal(t, exceedsBound, getOutcome(other, increment.NegateBounds()) == "applied")
+	})
+}
+
 // testRequest is a request with one mode on its keys. Its name is its priority as a letter.
 type testRequest struct {
 	Waiter
