@@ -3,6 +3,7 @@ package kv
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/txn/attempts"
@@ -33,6 +34,8 @@ type transactionTable struct {
 	decisionSize int
 	// decoded is nil, or has those of intents that a read has examined. Its messages are immutable.
 	decoded map[uint64]*nodev1.Intent
+	// minIntentID is at most the ID of any present or future intent.
+	minIntentID uint64
 	// slab is the unused end of the allocation that has the latest encodings.
 	slab []byte
 }
@@ -119,6 +122,9 @@ func (s *State) GetTransactionCounts() (intentCount, decisionCount int) {
 	return s.transactions.intents.GetCount(), s.transactions.decisions.GetCount()
 }
 
+// GetMaxIntentID returns a bound that no intent so far exceeds, and that every later one does.
+func (s *State) GetMaxIntentID() uint64 { return s.lastVersion }
+
 // GetOldestIntent returns nil if there is no intent.
 func (s *State) GetOldestIntent() *nodev1.Intent {
 	var oldest storedIntent
@@ -136,11 +142,17 @@ func (s *State) GetOldestIntent() *nodev1.Intent {
 
 // HasIntentWith reports whether matches accepts a write of any intent.
 func (s *State) HasIntentWith(matches func(*nodev1.Intent_Write) bool) bool {
-	t := &s.transactions
+	return s.transactions.hasIntentUpTo(math.MaxUint64, matches)
+}
+
+func (t *transactionTable) hasIntentUpTo(maxIntentID uint64, matches func(*nodev1.Intent_Write) bool) bool {
 	if t.decoded == nil && t.intents.GetCount() > 0 {
 		t.decoded = map[uint64]*nodev1.Intent{}
 	}
 	for attemptID, stored := range t.intents.ListEntries() {
+		if stored.id > maxIntentID {
+			continue
+		}
 		intent := t.decoded[attemptID]
 		if intent == nil {
 			intent = stored.decodeIntent(attemptID)
@@ -162,4 +174,18 @@ func (s *State) MeetsIntent(task *Task) bool {
 	return s.HasIntentWith(func(write *nodev1.Intent_Write) bool {
 		return write.Mode != nodev1.Intent_MODE_SHARED && covers(aliasString(write.Key))
 	})
+}
+
+// MeetsOldIntent reports whether an intent with an ID of at most maxIntentID writes a record that a read or scan would return.
+func (s *State) MeetsOldIntent(task *Task, maxIntentID uint64) bool {
+	t := &s.transactions
+	if t.minIntentID > maxIntentID {
+		return false
+	}
+	t.minIntentID = s.lastVersion + 1
+	for _, stored := range t.intents.ListEntries() {
+		t.minIntentID = min(t.minIntentID, stored.id)
+	}
+	covers := task.getKeyFilter()
+	return t.hasIntentUpTo(maxIntentID, func(write *nodev1.Intent_Write) bool { return write.OperationType != 0 && covers(aliasString(write.Key)) })
 }

@@ -23,10 +23,22 @@ type refresh struct {
 	term, sequence uint64
 	// index is 0 until the response.
 	index uint64
+	// maxIntentID is set at the completion. An intent with a higher ID had not committed at startTime.
+	maxIntentID uint64
+}
+
+// isRecent reports whether the refresh started less than maxStaleAge before now.
+func (r *refresh) isRecent(now time.Time) bool {
+	// The monotonic clock stops while the machine is suspended. The wall clock can only raise the age.
+	return max(now.Sub(r.startTime), now.Round(0).Sub(r.startTime)) < maxStaleAge
 }
 
 // freshness bounds the age of the applied state. See journal/stale-read-bound.md.
-type freshness struct{ completed, pending refresh }
+type freshness struct {
+	previous, completed, pending refresh
+	// maxOldIntentID is set by checkFreshness. The transaction of a later intent was not acknowledged maxStaleAge before that call.
+	maxOldIntentID uint64
+}
 
 // getRefreshPeriod is equal for all replicas of a worker, so their requests share frames.
 func (s *Shard) getRefreshPeriod() int64 {
@@ -36,7 +48,8 @@ func (s *Shard) getRefreshPeriod() int64 {
 // completeRefresh runs on demand, so that applying an entry does not pay for it.
 func (s *Shard) completeRefresh() {
 	if f := &s.freshness; f.pending.index != 0 && f.pending.index <= s.GetAppliedIndex() {
-		f.completed, f.pending = f.pending, refresh{}
+		f.pending.maxIntentID = s.state.GetMaxIntentID()
+		f.previous, f.completed, f.pending = f.completed, f.pending, refresh{}
 	}
 }
 
@@ -74,13 +87,16 @@ func (s *Shard) tickLeaderRefresh() (busy bool) {
 // time is that of the cycle's start, and the process may have been paused since.
 func (s *Shard) checkFreshness() bool {
 	s.completeRefresh()
-	completed, now := &s.freshness.completed, time.Now()
-	// The monotonic clock stops while the machine is suspended. The wall clock can only raise the age.
-	if max(now.Sub(completed.startTime), now.Round(0).Sub(completed.startTime)) < maxStaleAge {
-		return true
+	switch f, now := &s.freshness, time.Now(); {
+	case f.previous.isRecent(now):
+		f.maxOldIntentID = f.previous.maxIntentID
+	case f.completed.isRecent(now):
+		f.maxOldIntentID = f.completed.maxIntentID
+	default:
+		f.completed.period = 0
+		return false
 	}
-	completed.period = 0
-	return false
+	return true
 }
 
 // IsCurrent reports whether the replica follows a leader, and so will soon apply what commits.

@@ -70,6 +70,28 @@ func TestStaleRead_IsRefusedByEveryKindOfOldReplica(t *testing.T) {
 	}
 }
 
+// The home may have acknowledged the transaction as soon as the intent had committed.
+func TestStaleRead_IgnoresAnIntentOnlyWithinItsBound(t *testing.T) {
+	runFreshGroup(t, func(g *testGroup) {
+		requireServed := func(expected bool) {
+			for nodeID := range uint32(5) {
+				require.Equal(g.t, expected, g.servesStaleRead(nodeID+1), "node %d", nodeID+1)
+			}
+		}
+		g.runFor(refreshInterval-2*time.Second, connectAll)
+		g.submitStep(request.Prepare, 0, newTestTask("new").Request.Operations...)
+		g.runUntilIdle(connectAll)
+		intentID := g.requireResponse(request.Applied).IntentId
+		g.runFor(refreshInterval, connectAll)
+		requireServed(true)
+		g.runFor(maxStaleAge-refreshInterval, connectAll)
+		requireServed(false)
+		g.submitStep(request.Commit, intentID)
+		g.runFor(time.Second, connectAll)
+		requireServed(true)
+	})
+}
+
 // The pause advances neither the ticks nor the host's time, as within one cycle of a worker.
 func TestStaleRead_IsRefusedAfterPauseDespiteBufferedResponses(t *testing.T) {
 	for nodeID, kind := range map[uint32]wire.MessageKind{1: wire.KindConfirmResponse, 2: wire.KindReadIndexResponse} {

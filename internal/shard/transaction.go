@@ -188,7 +188,7 @@ func (s *Shard) startRead(task *Task) {
 func (s *Shard) meetsIntent(task *Task) bool {
 	switch {
 	case task.term == 0 && task.GetConsistency() == onelogv1.Consistency_CONSISTENCY_STALE:
-		return false
+		return s.state.MeetsOldIntent(&task.Task, s.freshness.maxOldIntentID)
 	case s.IsReadyLeader():
 		return s.leader.evaluator.MustEvaluateRead(&task.Task, &s.scratch.Evaluation)
 	default:

@@ -104,6 +104,11 @@ var transactionMutations = []mutation{
 		tests:        []testName{visibilityTest, contentionTest},
 	},
 	{
+		name:         "stale_read_ignores_old_intents",
+		replacements: []replacement{{"internal/shard/transaction.go", "return s.state.MeetsOldIntent(&task.Task, s.freshness.maxOldIntentID)", "return false"}},
+		tests:        []testName{{"internal/shard", "TestStaleRead_IgnoresAnIntentOnlyWithinItsBound"}},
+	},
+	{
 		name:         "scan_ignores_intents",
 		replacements: []replacement{{"internal/shard/task.go", " && l.evaluator.AdmitScan(&task.Task, now)", ""}},
 		tests:        []testName{visibilityTest, contentionTest},
