@@ -152,7 +152,7 @@ var mutations = append([]mutation{
 	},
 	{
 		name:         "stale_read_without_age_bound",
-		replacements: []replacement{{"internal/shard/freshness.go", ") < maxStaleAge {", ") < 1000*maxStaleAge {"}},
+		replacements: []replacement{{"internal/shard/freshness.go", ") < maxStaleAge\n", ") < 1000*maxStaleAge\n"}},
 		tests:        []testName{nameSimulationTest("TestStaleRead_MissesNoWriteOlderThanTheBound")},
 	},
 	{

@@ -135,7 +135,7 @@ var transactionMutations = []mutation{
 	},
 	{
 		name:         "record_expires_under_shared_intent",
-		replacements: []replacement{{"internal/kv/conflict.go", "(!canExpire ||", "(true ||"}},
+		replacements: []replacement{{"internal/kv/conflict.go", "return canExpire(record) && t.Request", "return false && t.Request"}},
 		tests:        []testName{expiringReadTest},
 	},
 	{
