@@ -4,6 +4,7 @@ import (
 	"errors"
 	"maps"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -51,22 +52,27 @@ func walkReversePages(t *testing.T, engine *Engine, shardTime uint64, table *mem
 }
 
 func TestWalkStep_VisitsARecreatedKeyOnceInReverse(t *testing.T) {
-	options := makeOptions(simdisk.New(1), &callbackLog{})
-	options.Tuning = GetDefaultTuning()
-	engine, err := Open(options)
-	require.NoError(t, err)
-	defer engine.Close()
-	key, model := string(makeKey(testSpans[0], 1)), shardModel{}
-	for _, record := range [][]byte{makeRecord(1, 0, 1), nil, makeRecord(2, 0, 1)} {
-		changes := map[string]string{key: string(record)}
-		model = model.applyRecords(changes, 1)
-		require.NoError(t, flushRecords(engine, testSpans[0], changes, model))
-	}
-	// The tombstone must not consume the memtable's record, which hides the one that follows it.
-	actual, _ := walkReversePages(t, engine, 0, makeTable(map[string]string{key: ""}))
-	require.Empty(t, actual)
-	actual, _ = walkReversePages(t, engine, 0, nil)
-	require.Equal(t, model.records, actual)
+	synctest.Test(t, func(t *testing.T) {
+		options := makeOptions(simdisk.New(1), &callbackLog{})
+		// A small budget makes a compaction or a rewrite due, which would remove the tombstone.
+		options.Tuning, options.MemtableBudget = GetDefaultTuning(), 64<<20
+		engine, err := Open(options)
+		require.NoError(t, err)
+		defer engine.Close()
+		key, model := string(makeKey(testSpans[0], 1)), shardModel{}
+		for _, record := range [][]byte{makeRecord(1, 0, 1), nil, makeRecord(2, 0, 1)} {
+			changes := map[string]string{key: string(record)}
+			model = model.applyRecords(changes, 1)
+			require.NoError(t, flushRecords(engine, testSpans[0], changes, model))
+		}
+		synctest.Wait()
+		require.EqualValues(t, 3, engine.db.Metrics().Total().TablesCount, "each version of the key is in a table of its own")
+		// The tombstone must not consume the memtable's record, which hides the one that follows it.
+		actual, _ := walkReversePages(t, engine, 0, makeTable(map[string]string{key: ""}))
+		require.Empty(t, actual)
+		actual, _ = walkReversePages(t, engine, 0, nil)
+		require.Equal(t, model.records, actual)
+	})
 }
 
 func TestWalkStep_ReadsAsManyBlocksForTheLastKeysOfAnyRange(t *testing.T) {
