@@ -131,7 +131,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Overdue on_expiry is suspended on {{ $value }} shards"
-          description: "Holds are not refunded until an import ends, or until 'onelog resume' after a restore or a recovery."
+          description: "After an import, a restore or a recovery, holds are not refunded until 'onelog resume'."
           runbook: docs/runbooks/expiry-suspended.md
       - alert: OneLogTransactionStuck
         expr: max by (job) (onelog_oldest_intent_age_seconds) >= 10

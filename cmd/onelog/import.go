@@ -52,7 +52,9 @@ A CSV file has a header with these names. Either format may be compressed with g
 
 Existing keys are overwritten, and the last line of a key wins. The import stops
 at the first invalid line. After a failure, repeat the command to resume: no
-record is written twice. An export that lacks its last line is an error.`,
+record is written twice. An export that lacks its last line is an error.
+
+No imported on_expiry runs until "onelog resume".`,
 		Args: cobra.ExactArgs(1),
 	}}
 	c.flags = addAdminFlags(c.Command, transferTimeout)
@@ -109,6 +111,9 @@ func (c *importCommand) runImport() error {
 }
 
 func (c *importCommand) printSummary(verb string, summary bulk.ImportSummary, duration time.Duration) error {
+	if summary.NeedsResume && !c.check {
+		defer fmt.Fprintln(c.ErrOrStderr(), `The imported on_expiry operations wait. Once all imports have ended, run "onelog resume".`)
+	}
 	if c.flags.json {
 		return printJSON(c.OutOrStdout(), struct {
 			bulk.ImportSummary

@@ -16,9 +16,9 @@ const resumeAdvice = `The on_expiry of earlier records waits, as does each trans
 func newResumeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "resume",
-		Short: "Run the on_expiry and abort the transactions that wait after restore, recover or an unfinished import",
+		Short: "Run the on_expiry and abort the transactions that wait after restore, recover or import",
 		Long: `After restore or recover, a hold may be back whose capture was lost, and a transaction may have lost its decision. So the
-on_expiry of the records from before, and such transactions, wait. So does the on_expiry of an import that has not ended.
+on_expiry of the records from before, and such transactions, wait. So does every imported on_expiry.
 Reconcile them first. This command then lets every overdue on_expiry run, and aborts each transaction without a decision.`,
 		Args: cobra.NoArgs,
 	}

@@ -52,7 +52,7 @@ func (s *Status) listPaymentProblems() []Problem {
 			`A counter that it increments is no integer or would overflow. "onelog status --json --shards" names the record as blocked_expiry_key.`,
 			func(shard ShardStatus) bool { return shard.BlockedExpiryKey != "" }),
 		s.warnAboutShards("overdue on_expiry is suspended on %s",
-			`Finish the import. After a restore or a recovery, reconcile the holds and run "onelog resume".`,
+			`Finish all imports, or after a restore or a recovery reconcile the payments. Then run "onelog resume".`,
 			func(shard ShardStatus) bool { return shard.SuspendedExpiryKey != "" }),
 	)
 }

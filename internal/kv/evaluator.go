@@ -197,13 +197,17 @@ func (e *Evaluator) executeRequest(task *Task, scratch *Scratch) *onelogv1.Respo
 	if !task.isAdmitted && !e.admitTask(task, task, e.requestTime.now, scratch) {
 		return nil
 	}
-	switch first := task.Request.Operations[0]; {
+	first := task.Request.Operations[0]
+	if first.ImportId != 0 {
+		first.ImportId = e.chooseImportGeneration()
+	}
+	switch {
 	case first.Imported != nil:
 		return e.executeImport(task, scratch)
 	case first.Type == request.Erase:
 		return e.executeErase(task)
 	case first.Type == request.Resume:
-		return e.executeResume(first.ImportId)
+		return e.executeResume()
 	}
 	response := executeOperations(task, e.requestTime, e.lastVersion, scratch)
 	if task.acquiresLocks() {

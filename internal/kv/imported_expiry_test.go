@@ -22,8 +22,35 @@ func (s *testShard) importHold(importID uint64, key string, version uint64) uint
 	return s.executeRequest(message).Results[0].Version
 }
 
-func (s *testShard) resumeImport(importID uint64) {
-	s.executeRequest(&onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Resume, Key: []byte("{p}"), ImportId: importID}}})
+func (s *testShard) resumeShard() {
+	s.executeRequest(&onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Resume, Key: []byte("{p}")}}})
+}
+
+func TestImportedPut_WaitsForAResumeAfterAnyNumberOfImports(t *testing.T) {
+	const importCount = 40
+	shard := newTestShard(t)
+	for importID := uint64(1); importID <= importCount; importID++ {
+		shard.importHold(importID, fmt.Sprint("{p}/hold/", importID), importID)
+	}
+	shard.executeRequest(buildHold(t, "{p}/live", 5, 1000))
+	shard.now += 10
+	shard.sweepAll()
+	require.Equal(t, "1000", string(shard.readRecord(refundKey).Value))
+	require.Len(t, shard.evaluator.suspension.ImportIds, 1)
+	shard.resumeShard()
+	shard.sweepAll()
+	require.Equal(t, fmt.Sprint(1000+importCount), string(shard.readRecord(refundKey).Value))
+}
+
+func TestImportedPut_DoesNotSuspendAResumedRecordAgain(t *testing.T) {
+	shard := newTestShard(t)
+	shard.importHold(1, "{p}/resumed", 1)
+	shard.resumeShard()
+	shard.importHold(1, "{p}/later", 2)
+	shard.now += 10
+	shard.sweepAll()
+	require.Equal(t, "1", string(shard.readRecord(refundKey).Value))
+	require.Equal(t, "{p}/later", string(shard.evaluator.GetSuspendedExpiryKey()))
 }
 
 func TestImportedPut_KeepsVersionsAndRunsNoOnExpiryBeforeItsResume(t *testing.T) {
@@ -33,11 +60,9 @@ func TestImportedPut_KeepsVersionsAndRunsNoOnExpiryBeforeItsResume(t *testing.T)
 		shard.now += 10
 		shard.sweepAll()
 	}
-	shard.resumeImport(2)
-	shard.sweepAll()
 	require.Zero(t, shard.readRecord(refundKey).Version)
 	require.NotEmpty(t, shard.evaluator.GetSuspendedExpiryKey())
-	shard.resumeImport(1)
+	shard.resumeShard()
 	shard.sweepAll()
 	require.Equal(t, "5", string(shard.readRecord(refundKey).Value))
 	require.Empty(t, shard.evaluator.GetSuspendedExpiryKey())
@@ -72,7 +97,7 @@ func TestImportedPut_NeverReusesAVersionThatOnExpiryHasRemoved(t *testing.T) {
 				}))
 				requireHigher(t, key, shard.executeRequest(message).Results[0].Version)
 			},
-			"resume": func(t *rapid.T) { shard.resumeImport(rapid.Uint64Range(0, 4).Draw(t, "importID")) },
+			"resume": func(*rapid.T) { shard.resumeShard() },
 			"expire": func(*rapid.T) { shard.now += 10; shard.sweepAll() },
 		})
 	})

@@ -3,6 +3,7 @@ package kv
 import (
 	"cmp"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
@@ -12,17 +13,15 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// A shard suspends the work that it starts by itself while its state may be incomplete: the on_expiry of the
-// records of an unfinished import, and of those that a restore or a recovery has brought back, whose capture may be
-// lost. A recovery also suspends presumed abort, because it may have lost a decision or a resolution.
+// A shard suspends the work that it starts by itself while its state may be incomplete: the on_expiry of imported
+// records, whose counters may come with another import, and of those that a restore or a recovery has brought back, whose
+// capture may be lost. A recovery also suspends presumed abort, because it may have lost a decision or a resolution.
 //
 // Invariants:
 //   - A suspended record behaves as if its deadline had not come. It keeps its timer, which sweeps pass.
 //   - Each change of the nodev1.Suspension replaces it, and one that lifts anything sends the sweeps back to the first timer.
 //   - No on_expiry that was put after a restore or a recovery is suspended by it. An increment of an earlier record lifts nothing.
-
-// maxSuspendedImportCount bounds the unfinished imports of a shard. A further one resumes the oldest.
-const maxSuspendedImportCount = 16
+//   - Only a resume of the whole shard lifts the suspension of an imported record, and no later import suspends it again.
 
 // Suspend changes the state of a shard that is being restored or recovered, after its version counter
 // was raised. lossTimeMs follows its lost entries. It is 0 if all shards return to one cut, at which presumed abort is right.
@@ -69,23 +68,29 @@ func (s *State) GetPrepareTime(attemptID uint64) uint64 {
 	return s.transactions.intents.GetValue(attemptID).preparedAtMs
 }
 
-// suspendImport accompanies the put of a record with on_expiry. importID may be 0.
-func (e *Evaluator) suspendImport(importID uint64) {
-	if importIDs := e.suspension.GetImportIds(); importID != 0 && !slices.Contains(importIDs, importID) {
+// chooseImportGeneration returns the ID that all records share which are imported until the next resume. It is
+// even, and the IDs that the previous release logs and lifts one by one are odd.
+func (e *Evaluator) chooseImportGeneration() uint64 {
+	for _, importID := range e.suspension.GetImportIds() {
+		if importID%2 == 0 {
+			return importID
+		}
+	}
+	return max(rand.Uint64()&^1, 2)
+}
+
+// suspendImport accompanies the put of a record with on_expiry. generation is 0 unless that is imported.
+func (e *Evaluator) suspendImport(generation uint64) {
+	if importIDs := e.suspension.GetImportIds(); generation != 0 && !slices.Contains(importIDs, generation) {
 		e.logSuspension(&nodev1.Suspension{
-			MaxVersion: e.suspension.GetMaxVersion(), LossTimeMs: e.suspension.GetLossTimeMs(),
-			ImportIds: slices.Concat(importIDs[max(len(importIDs)+1-maxSuspendedImportCount, 0):], []uint64{importID}),
+			MaxVersion: e.suspension.GetMaxVersion(), LossTimeMs: e.suspension.GetLossTimeMs(), ImportIds: append(slices.Clip(importIDs), generation),
 		})
 	}
 }
 
-// executeResume lifts the suspension of one import, or else all.
-func (e *Evaluator) executeResume(importID uint64) *onelogv1.Response {
-	if index := slices.Index(e.suspension.GetImportIds(), importID); index >= 0 {
-		next := e.suspension.CloneVT()
-		next.ImportIds = slices.Delete(next.ImportIds, index, index+1)
-		e.logSuspension(next)
-	} else if importID == 0 && e.suspension != nil {
+// executeResume lifts the whole suspension.
+func (e *Evaluator) executeResume() *onelogv1.Response {
+	if e.suspension != nil {
 		e.logSuspension(&nodev1.Suspension{})
 	}
 	return newResponse(request.Applied, 1)

@@ -144,8 +144,10 @@ func validateOperation(operation *onelogv1.Operation, valueLimit int) *onelogv1.
 		return NewInvalidError("ttl_ms applies only to a put, append or increment")
 	case operation.ExpiresAtMs != 0 && !IsPut(operation):
 		return NewInvalidError("expires_at_ms applies only to a put")
-	case operation.ImportId != 0 && operation.Type != PutWithOnExpiry && operation.Type != Resume:
-		return NewInvalidError("import_id applies only to a put with on_expiry, or a resume")
+	case operation.ImportId != 0 && operation.Type == Resume:
+		return NewInvalidError(`an import no longer resumes its own on_expiry: its records are stored, so run "onelog resume" once all imports have ended`)
+	case operation.ImportId != 0 && operation.Type != PutWithOnExpiry:
+		return NewInvalidError("import_id applies only to a put with on_expiry")
 	case operation.OmitsResults && operation.Type != Resolve && operation.Type != Increment && operation.Type != Append:
 		return NewInvalidError("omits_results (omit_result in JSON) applies only to an increment, append or resolve")
 	case operation.Type == Append && len(operation.Key) > MaxKeySize-AppendDigitCount:

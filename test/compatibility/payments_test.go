@@ -89,6 +89,14 @@ func TestDataDirectory_KeepsTransfersAndHolds(t *testing.T) {
 		devtest.WaitUntil(t, "the due hold is refunded", func() bool { return readValue(t, execute, "{due}/balance") != "" })
 		require.Equal(t, "7", readValue(t, execute, "{due}/balance"))
 		requirePaymentState(t, execute)
+
+		// The import of the fixture has not ended, and its end no longer runs the refund.
+		resume := &onelogv1.Operation{Type: request.Resume, Key: []byte("{imported}"), ImportId: 1}
+		_, failure := request.ValidateContent(buildRequest(resume))
+		require.Contains(t, failure.GetMessage(), "onelog resume")
+		resume.ImportId = 0
+		require.Equal(t, request.Applied, execute(buildRequest(resume)).Outcome)
+		devtest.WaitUntil(t, "the imported hold is refunded", func() bool { return readValue(t, execute, "{imported}/balance") == "7" })
 	})
 }
 

@@ -10,6 +10,11 @@ var suspensionMutations = []mutation{
 		tests:        []testName{{"internal/kv", "TestImportedPut_KeepsVersionsAndRunsNoOnExpiryBeforeItsResume"}},
 	},
 	{
+		name:         "import_suspends_resumed_records",
+		replacements: []replacement{{"internal/kv/suspension.go", "return max(rand.Uint64()&^1, 2)", "return max(rand.Uint64()&1, 2)"}},
+		tests:        []testName{{"internal/kv", "TestImportedPut_DoesNotSuspendAResumedRecordAgain"}},
+	},
+	{
 		name:         "resume_leaves_passed_timers",
 		replacements: []replacement{{"internal/kv/suspension.go", "s.coverTimer(1)", ""}},
 		tests:        []testName{{"internal/kv", "TestImportedPut_KeepsVersionsAndRunsNoOnExpiryBeforeItsResume"}},

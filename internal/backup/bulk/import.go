@@ -65,6 +65,8 @@ type ImportSummary struct {
 	ExistingCount uint64 `json:"existing_count"`
 	// SkippedLineCount is the length of the prefix that earlier calls had confirmed.
 	SkippedLineCount uint64 `json:"skipped_line_count"`
+	// NeedsResume is set if a line has on_expiry, also one in that prefix.
+	NeedsResume bool `json:"needs_resume"`
 }
 
 // laneJob is one lane's part of a chunk. Once it is durable, done receives its counts.
@@ -81,7 +83,7 @@ type pendingChunk struct {
 
 // Import writes the records of input, which may be compressed with gzip. At an invalid line it returns a *LineError
 // after it has written all earlier lines, and no later one. After an error, a
-// read of input may still be in progress. No on_expiry of the input runs before all of it is written.
+// read of input may still be in progress. No on_expiry of the input runs before a Resume.
 func Import(ctx context.Context, input io.Reader, options ImportOptions) (ImportSummary, error) {
 	resumed := checkpointContent{ImportID: newImportID()}
 	if options.Checkpoint != nil {
@@ -113,9 +115,7 @@ func Import(ctx context.Context, input io.Reader, options ImportOptions) (Import
 	summary := ImportSummary{SkippedLineCount: resumed.Position.LineCount}
 	group.Go(func() error { return confirmChunks(groupCtx, pending, options, &summary) })
 	err := group.Wait()
-	if err == nil && d.hasOnExpiry && options.Store != nil {
-		err = newLane(options, &progressTime).resumeShards(ctx)
-	}
+	summary.NeedsResume = d.hasOnExpiry
 	if err != nil || options.Checkpoint == nil {
 		return summary, err
 	}

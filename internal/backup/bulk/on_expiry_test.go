@@ -42,6 +42,7 @@ func TestOnExpiry_RunsOnceAfterAnImportAndARestore(t *testing.T) {
 
 	imported, restored := startSingleNode(t, 3), source.StartEmptyNodes(1)
 	importText(t, imported, exported)
+	imported.RequireSuccess("resume")
 	restored.RequireSuccess("restore", backupDirectory, "--replicas", "1")
 	restored.WaitHealthy()
 	restored.RequireSuccess("resume")
@@ -58,7 +59,7 @@ func TestOnExpiry_RunsOnceAfterAnImportAndARestore(t *testing.T) {
 }
 
 // Each overdue hold cancels the other, and its refund precedes the line of the balance.
-func TestImport_RunsOnExpiryOnlyAfterItsLastLine(t *testing.T) {
+func TestImport_RunsOnExpiryOnlyAfterAResume(t *testing.T) {
 	formatHold := func(key, otherKey string) string {
 		return fmt.Sprintf(`{"key": %q, "value": "", "expires_at": "2020-01-01T00:00:00Z", `+
 			`"on_expiry": [{"delete": {"key": %q}}, {"increment": {"key": "{a}/balance", "delta": 25}}]}`+"\n", key, otherKey)
@@ -71,10 +72,16 @@ func TestImport_RunsOnExpiryOnlyAfterItsLastLine(t *testing.T) {
 	require.Contains(t, target.RequireSuccess("status"), "onelog resume")
 
 	require.NoError(t, os.WriteFile(path, []byte(formatHold("{a}/1", "{a}/2")+filler+`{"key": "{a}/balance", "value": "100"}`+"\n"), 0o600))
-	target.RequireSuccess("import", path, "--checkpoint", path+".checkpoint")
+	require.Contains(t, target.RequireSuccess("import", path, "--checkpoint", path+".checkpoint", "--json"), `"needs_resume": true`)
+	target.RequireSuccess("get", "{a}/1")
+	target.RequireSuccess("resume")
 	waitForRefund(t, target.NewClient(), "{a}/balance")
 
-	importText(t, target, formatHold("{a}/1", "{a}/2")+filler+formatHold("{a}/2", "{a}/1")+`{"key": "{a}/balance", "value": "100"}`)
+	// The balance comes with an import of its own.
+	importText(t, target, formatHold("{a}/1", "{a}/2")+filler+formatHold("{a}/2", "{a}/1"))
+	target.RequireSuccess("get", "{a}/1")
+	importText(t, target, `{"key": "{a}/balance", "value": "100"}`)
+	target.RequireSuccess("resume")
 	target.RequireFailure("not found", "get", "{a}/1")
 	target.RequireFailure("not found", "get", "{a}/2")
 	waitForRefund(t, target.NewClient(), "{a}/balance")
@@ -125,5 +132,6 @@ func TestImport_RunsTheOnExpiryOfADueLine(t *testing.T) {
 	target := startSingleNode(t, 2)
 	importText(t, target, `{"key": "{a}/balance", "value": "100"}`+"\n"+
 		`{"key": "{a}/hold", "value": "", "expires_at": "2020-01-01T00:00:00Z", "on_expiry": [{"increment": {"key": "{a}/balance", "delta": 25}}]}`)
+	target.RequireSuccess("resume")
 	waitForRefund(t, target.NewClient(), "{a}/balance")
 }

@@ -22,6 +22,10 @@ import (
 // idempotencyVersion is the version of every idempotency record.
 const idempotencyVersion = 1
 
+// onExpiryImportID is the Operation.import_id of all imports. A leader of the previous release suspends each ID by
+// itself, and resumes the oldest of 17.
+const onExpiryImportID = 1
+
 // The values of the field "export".
 const (
 	exportBegin = "begin"
@@ -39,7 +43,7 @@ type record struct {
 	onExpiry []byte
 	// exportDelta is 1 on the first line of an export and -1 on its last. Both have a versionCounter.
 	exportDelta int
-	// isResume is set if the record is no line, and lets the import's on_expiry run in the shard of key.
+	// isResume is set if the record is no line, and resumes the shard of key.
 	isResume bool
 	// mayRepeatKey is set if an earlier line may have given key an expiring record with this version or a higher one.
 	mayRepeatKey bool
@@ -72,9 +76,9 @@ func (p putRequest) setRecord(r *record) *onelogv1.Request {
 		operation.Condition = p.condition
 	}
 	if r.onExpiry != nil {
-		operation.Type, operation.ImportId = request.PutWithOnExpiry, p.importID
+		operation.Type, operation.ImportId = request.PutWithOnExpiry, onExpiryImportID
 	} else if r.isResume {
-		operation.Type, operation.ImportId = request.Resume, p.importID
+		operation.Type = request.Resume
 	}
 	if r.version != 0 || r.versionCounter != 0 {
 		operation.Imported = p.imported

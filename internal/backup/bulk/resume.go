@@ -12,12 +12,7 @@ import (
 func Resume(ctx context.Context, options ImportOptions) error {
 	var progressTime atomic.Pointer[time.Time]
 	progressTime.Store(new(time.Now()))
-	return newLane(options, &progressTime).resumeShards(ctx)
-}
-
-// resumeShards lets the on_expiry of the lane's import run, or everything if its ID is 0.
-func (l *lane) resumeShards(ctx context.Context) error {
-	err := l.writeToAllShards(ctx, numberedRecord{record: record{isResume: true}})
+	err := newLane(options, &progressTime).writeToAllShards(ctx, numberedRecord{record: record{isResume: true}})
 	if lineError, ok := errors.AsType[*LineError](err); ok {
 		return fmt.Errorf("resume on_expiry: %w", lineError.Err)
 	}

@@ -353,7 +353,7 @@ type Suspension struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The on_expiry of the records up to this version, which a restore or a recovery has brought back.
 	MaxVersion uint64 `protobuf:"varint,1,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
-	// The on_expiry of the records with these IDs. All imports until a resume share the last. Format version 5 had one per import.
+	// The on_expiry of the records with these IDs. All imports until a resume share the even one. Format version 5 had one per import.
 	ImportIds []uint64 `protobuf:"fixed64,2,rep,packed,name=import_ids,json=importIds,proto3" json:"import_ids,omitempty"`
 	// Unless 0, the shard has lost entries. Its intents up to max_version, and those that an earlier history of it has begun as
 	// their home, are not presumed to be aborted. For an intent without an origin, those are the ones up to this cluster time.
