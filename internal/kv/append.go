@@ -22,7 +22,11 @@ func appendDigits(prefix []byte, version uint64) []byte {
 // Invariant: the digits of an append are its record's version. So they grow wherever the shard's version counter
 // does, and no two appends share a key. A caller can still have put that key, so an append skips each version whose
 // key may have a record, is locked, or is named by its own request.
-func (e *Evaluator) assignAppendVersions(task *Task, scratch *Scratch) bool {
+func (e *Evaluator) assignAppendVersions(task *Task, now uint64, scratch *Scratch) bool {
+	if e.isRewindDue(now) {
+		// A rewind takes a version, and ends the records up to that version by the time before it.
+		e.OpenEntry(now)
+	}
 	isComplete, version := true, e.lastVersion
 	scratch.appendVersions = scratch.appendVersions[:0]
 	for index, operation := range task.Request.Operations {

@@ -50,6 +50,21 @@ func TestAppend_SkipsKeysThatACallerHasPut(t *testing.T) {
 	}
 }
 
+func TestAppend_OutlivesTheRewindOfItsEntry(t *testing.T) {
+	shard := newTimedShard(t)
+	shard.stepClock(3_600_000)
+	shard.executeRequest(buildPut("{p}/key", nil, 0))
+	shard.flushAll()
+	shard.stepClock(-3_600_000)
+	shard.restartShard()
+	message := buildAppend()
+	message.Operations[0].TtlMs = 60_000
+	shard.scratch.MayContain = func([]byte) bool { return false }
+	version := shard.executeRequest(message).Results[0].Version
+	shard.applyAll()
+	require.Equal(t, version, shard.readRecord(formatEntryKey(int(version))).Version)
+}
+
 func TestAppend_SkipsKeysThatItsRequestNames(t *testing.T) {
 	shard, message := newTestShard(t), buildPut(formatEntryKey(2), []byte("put"), 0)
 	message.Operations = append(message.Operations, buildAppend().Operations[0], buildGet(formatEntryKey(3)))

@@ -162,7 +162,7 @@ func (e *Evaluator) EvaluateRequest(task *Task, now uint64, scratch *Scratch) *o
 			return nil
 		}
 	}
-	if task.hasAppend && !e.assignAppendVersions(task, scratch) {
+	if task.hasAppend && !e.assignAppendVersions(task, now, scratch) {
 		return nil
 	}
 	// A repeat must not wait, and a task that waits should open no entry. Only the entry's time tells whether it is a repeat.

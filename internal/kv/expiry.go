@@ -168,7 +168,7 @@ func (e *Evaluator) expireRecord(task *expiryTask, owner *Task, now uint64, scra
 			task.setOperations(key, request.DecodeOnExpiry(decodeExtension(current).OnExpiry))
 			return e.expireRecord(task, owner, now, scratch)
 		}
-		if task.hasAppend && !e.assignAppendVersions(&task.Task, scratch) {
+		if task.hasAppend && !e.assignAppendVersions(&task.Task, now, scratch) {
 			return false
 		}
 		if !e.admitTask(&task.Task, owner, now, scratch) {

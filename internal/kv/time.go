@@ -57,6 +57,11 @@ func (t requestTime) isDelayedExpiry(expiresAt uint64) bool {
 	return t.bounds != nil && expiresAt > max(t.deadline, t.now) && expiresAt <= t.now+uint64(t.bounds.ExpiryDelay)
 }
 
+// isRewindDue reports whether an entry that opens at now sets deadline time back.
+func (e *Evaluator) isRewindDue(now uint64) bool {
+	return now != 0 && now+clock.MaxDeviationMs < e.time.Deadline && CanRewind(&e.time)
+}
+
 // advanceTime sets the time of a new entry. now is cluster time, or 0 if that is
 // unknown. It reports whether the entry must carry the retention lag.
 //
@@ -66,7 +71,7 @@ func (e *Evaluator) advanceTime(now uint64) (setsLag bool) {
 	time, elapsed := &e.time, e.host.GetServiceMilli()
 	e.measuredTime, e.measuredAt = e.getMeasuredTime(), elapsed
 	previous, isFirstEntry := *time, time.Deadline == 0
-	rewinds := now != 0 && now+clock.MaxDeviationMs < time.Deadline && CanRewind(time)
+	rewinds := e.isRewindDue(now)
 	if rewinds {
 		e.lastVersion++
 		if e.overflowExpiry <= time.Deadline {
