@@ -128,9 +128,16 @@ func (d *dataCommand) executeWrite(operation *onelogv1.Operation, formatText fun
 	if d.json {
 		return printJSON(d.OutOrStdout(), jsonapi.NewResult(operation, response.Results[0]))
 	}
-	_, err = fmt.Fprintln(d.OutOrStdout(), formatText(response.Results[0]))
+	text := erasedText
+	if result := response.Results[0]; !result.IsErased {
+		text = formatText(result)
+	}
+	_, err = fmt.Fprintln(d.OutOrStdout(), text)
 	return err
 }
+
+// erasedText replaces a result in the repeat of a write whose partition was erased since.
+const erasedText = "erased"
 
 func formatVersion(result *onelogv1.Result) string {
 	return fmt.Sprintf("version %d", result.Version)

@@ -53,6 +53,9 @@ func runTransaction(d *dataCommand, arguments []string) (err error) {
 		if request.OmitsResult(operations, index) {
 			fmt.Fprintln(&text, formatField(key))
 			continue
+		} else if result.IsErased {
+			fmt.Fprintf(&text, "%s\t%s\n", formatField(key), erasedText)
+			continue
 		}
 		if operations[index].Type == request.Append {
 			key = result.Key

@@ -42,7 +42,7 @@ type Page struct {
 // Resolution is the reply to a resolve.
 type Resolution struct {
 	Results []Record `json:"results"`
-	// Outcome is applied, condition_failed, cancelled, or not_applied with Code.
+	// Outcome is applied, condition_failed, cancelled with a Message that names the partition key, or not_applied with Code.
 	Outcome     string  `json:"outcome"`
 	Code        string  `json:"code,omitempty"`
 	Message     string  `json:"message,omitempty"`
@@ -81,6 +81,9 @@ func FormatExpiry(result *onelogv1.Result) string {
 }
 
 func newRecord(result *onelogv1.Result, hasValue bool) Record {
+	if result.IsOmitted {
+		return Record{}
+	}
 	record := Record{Version: &result.Version, ExpiresAt: FormatExpiry(result), IsErased: result.IsErased}
 	if len(result.Key) > 0 {
 		record.Key, record.KeyBase64 = encodeBytes(result.Key)
@@ -136,7 +139,7 @@ func NewResolution(response *onelogv1.Response) Resolution {
 	resolution := Resolution{Outcome: request.FormatOutcome(outcome), Results: make([]Record, len(response.Results))}
 	switch {
 	case failure.GetCode() == onelogv1.ErrorCode_ERROR_CODE_CANCELLED:
-		resolution.Outcome = request.FormatCode(failure.Code)
+		resolution.Outcome, resolution.Message = request.FormatCode(failure.Code), failure.Message
 	case failure != nil:
 		resolution.Code, resolution.Message, resolution.FailedIndex = request.FormatCode(failure.Code), failure.Message, &response.FailedIndex
 	case outcome == request.ConditionFailed:

@@ -131,7 +131,7 @@ func executeOperations(task *Task, time requestTime, lastVersion uint64, scratch
 				failure.Results[0].Version = request.UnassignedVersion
 			}
 			if usage.omitsResult && len(failure.Results) > 0 {
-				*failure.Results[0] = onelogv1.Result{}
+				*failure.Results[0] = onelogv1.Result{IsOmitted: true}
 			}
 			scratch.writes = scratch.writes[:0]
 			failure.FailedIndex = uint32(index)
@@ -139,13 +139,14 @@ func executeOperations(task *Task, time requestTime, lastVersion uint64, scratch
 		}
 		switch {
 		case request.IsReadOperation(operation) || usage.isRemote:
+			result.IsOmitted = usage.omitsResult
 			continue
 		case operation.Type != onelogv1.OperationType_OPERATION_TYPE_DELETE:
 			lastVersion++
 			next.Version, result.Version = lastVersion, lastVersion
 		}
 		if usage.omitsResult {
-			*result = onelogv1.Result{}
+			*result = onelogv1.Result{IsOmitted: true}
 		}
 		scratch.writes = append(scratch.writes, write{operationIndex: index, record: next})
 	}

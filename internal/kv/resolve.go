@@ -1,6 +1,10 @@
 package kv
 
-import onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+import (
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
 
 // newCancellation returns the result that a resolve stores for an idempotency key that has none.
 //
@@ -18,10 +22,17 @@ func newResolution(stored *onelogv1.Response, resolve *onelogv1.Operation) *onel
 	}
 	if resolve.OmitsResults {
 		response.Results = nil
-		if stored.Error != nil {
+		if stored.Outcome == request.ConditionFailed {
+			response.Results = []*onelogv1.Result{{IsOmitted: true}}
+		} else if stored.Error != nil {
 			// A message can name a delta or the size of a value.
 			response.Resolution.Error = &onelogv1.Error{Code: stored.Error.Code}
 		}
+	}
+	if stored.Error.GetCode() == onelogv1.ErrorCode_ERROR_CODE_CANCELLED {
+		// The stored message names no partition key, so that an erasure has none to remove.
+		response.Resolution.Error = request.NewError(stored.Error.Code,
+			"the idempotency key is cancelled for partition key %q, which covers only a write whose first operation is in it", keyspace.GetPartitionKey(resolve.Key))
 	}
 	return response
 }

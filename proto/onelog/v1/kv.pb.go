@@ -151,7 +151,7 @@ const (
 	// The key is a prefix with a complete partition key. Creates a record under the prefix plus
 	// the record's version in 20 decimal digits. It never replaces a record.
 	OperationType_OPERATION_TYPE_APPEND OperationType = 6
-	// A request's only operation, on any key of the partition. Returns the first result of
+	// A request's only operation, on any key in the partition of the write's first operation. Returns the first result of
 	// Request.idempotency in Response.resolution, or else cancels that identity.
 	OperationType_OPERATION_TYPE_RESOLVE OperationType = 7
 	// A put with a TTL or an expiry time, and Operation.on_expiry. Earlier releases would ignore that field in a plain put.
@@ -580,9 +580,9 @@ type Operation struct {
 	Imported *Imported `protobuf:"bytes,12,opt,name=imported,proto3" json:"imported,omitempty"`
 	// 1 to 64 versions. Version 0 means absent.
 	ExpectedVersions []uint64 `protobuf:"fixed64,13,rep,packed,name=expected_versions,json=expectedVersions,proto3" json:"expected_versions,omitempty"`
-	// An increment or append returns an empty result, as each does outside the first operation's partition key.
+	// An increment or append returns only Result.is_omitted, as each does outside the first operation's partition key.
 	// The increment then need not wait for other transactions on its counter. This needs format version 5.
-	// A resolve returns no results. A node sets that for a caller that may not read every key.
+	// A resolve returns no results, or an omitted one for a failed condition. A node sets that for a caller that may not read every key.
 	OmitsResults bool `protobuf:"varint,14,opt,name=omits_results,json=omitsResults,proto3" json:"omits_results,omitempty"`
 	// An encoded OperationList of at most 8 KiB, with 1 to 16 unconditional increments, appends, puts and deletes on
 	// the key's partition key. They run once, together with the record's removal at its expiry.
@@ -1703,7 +1703,9 @@ type Result struct {
 	// Scan and append.
 	Key []byte `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
 	// In a stored result, instead of the other fields: the partition of its idempotency key was erased since.
-	IsErased      bool `protobuf:"varint,15,opt,name=is_erased,json=isErased,proto3" json:"is_erased,omitempty"`
+	IsErased bool `protobuf:"varint,15,opt,name=is_erased,json=isErased,proto3" json:"is_erased,omitempty"`
+	// Instead of the other fields: the operation has returned nothing of its record, or the caller of a resolve may not read it.
+	IsOmitted     bool `protobuf:"varint,14,opt,name=is_omitted,json=isOmitted,proto3" json:"is_omitted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1776,6 +1778,13 @@ func (x *Result) GetKey() []byte {
 func (x *Result) GetIsErased() bool {
 	if x != nil {
 		return x.IsErased
+	}
+	return false
+}
+
+func (x *Result) GetIsOmitted() bool {
+	if x != nil {
+		return x.IsOmitted
 	}
 	return false
 }
@@ -2825,7 +2834,7 @@ func (x *AppendRequest) GetSession() *Session {
 
 type ResolveRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Any key of the partition.
+	// Any key in the partition of the write's first operation.
 	Key           []byte       `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Idempotency   *Idempotency `protobuf:"bytes,2,opt,name=idempotency,proto3" json:"idempotency,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3411,14 +3420,16 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"time_epoch\x18\a \x01(\v2\x14.onelog.v1.TimeEpochR\ttimeEpoch\"8\n" +
 	"\tTimeEpoch\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x15\n" +
-	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\"\xa5\x01\n" +
+	"\x06age_ms\x18\x02 \x01(\x04R\x05ageMs\"\xc4\x01\n" +
 	"\x06Result\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
 	"\acounter\x18\x03 \x01(\x12R\acounter\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12\x1b\n" +
-	"\tis_erased\x18\x0f \x01(\bR\bisErased\"\xa8\x04\n" +
+	"\tis_erased\x18\x0f \x01(\bR\bisErased\x12\x1d\n" +
+	"\n" +
+	"is_omitted\x18\x0e \x01(\bR\tisOmitted\"\xa8\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.onelog.v1.OutcomeR\aoutcome\x12+\n" +
