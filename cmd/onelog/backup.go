@@ -63,8 +63,8 @@ After an interruption, the same command resumes.
 ` + locationHelp + `
 
 With --from-survivors, a shard without a leader is copied from its most recent running replica.
-It then lacks the acknowledged writes that only the other replicas have. With that flag, and
-until a rolling upgrade is complete, each shard is copied at its own moment, and nothing resumes.`,
+It then lacks the acknowledged writes that only the other replicas have. With that flag,
+each shard is copied at its own moment, and nothing resumes.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addAdminFlags(command, transferTimeout)

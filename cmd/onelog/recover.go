@@ -22,12 +22,15 @@ func addSourceFlags(command *cobra.Command, location *locationFlags) (getOptions
 	var options recovery.SourceOptions
 	set := command.Flags()
 	backupPath := set.String("backup", "", "existing backup or archive, for the shards of which no intact replica is as recent")
+	addUntilFlag(command, &options.Until)
 	set.BoolVar(&options.AcceptsUnidentifiedBackup, "accept-unidentified-backup", false,
 		"confirm that a backup without a cluster ID, from an earlier release, is of this cluster")
 	set.BoolVar(&options.DiscardsDamaged, "discard-damaged", false, "use an intact copy of a shard also if a damaged one is more recent")
 	set.BoolVar(&options.RecreatesEmpty, "recreate-empty", false, "let a shard with neither a replica nor a backup continue without its records")
 	return func() (recovery.SourceOptions, error) {
-		if *backupPath == "" {
+		if *backupPath == "" && !options.Until.IsZero() {
+			return options, errors.New("--until needs --backup")
+		} else if *backupPath == "" {
 			return options, nil
 		}
 		directory, err := location.getDirectory(*backupPath)
@@ -127,6 +130,9 @@ func printRecovery(command *cobra.Command, flags *clientFlags, result *recovery.
 	for _, shard := range result.Shards {
 		if len(shard.DamagedNodeIDs) > 0 {
 			fmt.Fprintf(table, "Shard %d discards its damaged replicas on nodes %s, which may have later writes.\n", shard.ShardID, formatIDs(shard.DamagedNodeIDs))
+		}
+		if shard.BackupDamage != "" {
+			fmt.Fprintf(table, "Shard %d discards its copy in the backup, which may have later writes: %s\n", shard.ShardID, shard.BackupDamage)
 		}
 	}
 	for _, shard := range result.SkippedShards {

@@ -69,6 +69,8 @@ type Shard struct {
 	Index uint64 `json:"index"`
 	// DamagedNodeIDs have damaged replicas that are discarded, although their logs may be longer.
 	DamagedNodeIDs []uint32 `json:"damaged_node_ids,omitempty"`
+	// BackupDamage is why the backup's copy is discarded, although it may have later writes.
+	BackupDamage string `json:"backup_damage,omitempty"`
 	// NodeIDs are the voters of the new membership.
 	NodeIDs []uint32 `json:"node_ids"`
 	// RefusesWrites is set if those are too few for the replica count.

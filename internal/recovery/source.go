@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -34,6 +35,8 @@ const (
 type SourceOptions struct {
 	// Backup may be nil, and is used for the shards of which no intact replica is as recent.
 	Backup *backup.Directory
+	// Until, unless zero, limits Backup to its last restore point at or before that time.
+	Until time.Time
 	// AcceptsUnidentifiedBackup confirms that a Backup without a cluster ID is of this cluster.
 	AcceptsUnidentifiedBackup bool
 	// DiscardsDamaged omits the damaged replicas and files of the backup, although they may be the most recent copies.
@@ -49,7 +52,7 @@ func newDamagedReplicaError(nodeID uint32) error {
 }
 
 func newDamagedFileError(cause error) error {
-	return fmt.Errorf("%w, the file of the backup (%w): use another backup, or add --discard-damaged", errSourceDamaged, cause)
+	return fmt.Errorf("%w, the file of the backup (%w): use another backup, select an earlier restore point with --until, or add --discard-damaged", errSourceDamaged, cause)
 }
 
 // candidate is a copy of a shard. A file of the backup has no NodeID and no address.
@@ -85,8 +88,6 @@ type sourceSelector struct {
 	options SourceOptions
 	// backup is nil without a backup.
 	backup *backupReader
-	// isOfEarlierCluster is set if the cluster was restored from the backup, which began a new history.
-	isOfEarlierCluster bool
 }
 
 // newSourceSelector returns a selector that the caller closes.
@@ -95,10 +96,7 @@ func newSourceSelector(ctx context.Context, topology *nodev1.Topology, options S
 	if options.Backup == nil {
 		return selector, nil
 	}
-	if selector.backup, err = openBackup(ctx, *options.Backup); err != nil {
-		return nil, err
-	}
-	selector.isOfEarlierCluster, err = backup.CheckOrigin(selector.backup.point, topology, options.AcceptsUnidentifiedBackup)
+	selector.backup, err = openBackup(ctx, topology, options)
 	return selector, err
 }
 
@@ -120,9 +118,15 @@ func (s *sourceSelector) selectSource(ctx context.Context, survey *cluster.Surve
 	}
 	if s.backup != nil {
 		file, err := s.findNewerFile(ctx, survey, shardID, shard.source)
-		if err != nil && !s.options.DiscardsDamaged {
+		switch {
+		case err != nil && !errors.Is(err, archive.ErrDamaged):
+			return shard, fmt.Errorf("the backup could not be read (%w): restore the access to it, make room for the replay of its log "+
+				"under TMPDIR, and repeat the command", err)
+		case err != nil && !s.options.DiscardsDamaged:
 			return shard, newDamagedFileError(err)
-		} else if err == nil && file.Status != nil {
+		case err != nil:
+			shard.BackupDamage = err.Error()
+		case file.Status != nil:
 			shard.Source, shard.source = SourceBackup, file
 		}
 	}
@@ -146,13 +150,13 @@ func (s *sourceSelector) selectSource(ctx context.Context, survey *cluster.Surve
 func (s *sourceSelector) findNewerFile(ctx context.Context, survey *cluster.Survey, shardID uint32, survivor candidate) (candidate, error) {
 	state, err := s.backup.readState(ctx, survey, shardID)
 	if err != nil {
-		if survivor.Status != nil && s.backup.indexes[shardID-1] <= survivor.Status.LastIndex {
+		if survivor.Status != nil && s.backup.isCoveredBy(survivor.Status) {
 			err = nil
 		}
 		return candidate{}, err
 	}
 	replica := &nodev1.ReplicaStatus{ShardId: shardID, LastIndex: state.Index, LastTerm: state.Term, Membership: state.Membership}
-	if s.isOfEarlierCluster || state.Membership == nil {
+	if s.backup.isOfEarlierCluster || state.Membership == nil {
 		replica.Membership = &nodev1.Membership{}
 	}
 	file := candidate{Replica: planner.Replica{Status: replica}, position: getHistoryPosition(replica), backupState: state}

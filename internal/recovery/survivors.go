@@ -36,6 +36,9 @@ func BackUpSurvivors(ctx context.Context, client *cluster.Client, options Source
 		if err != nil {
 			return nil, fmt.Errorf("shard %d has no leader, and %w", shardID, err)
 		}
+		if shard.BackupDamage != "" && directory.Logger != nil {
+			directory.Logger.Warn("discarding a shard's copy in the backup, which may have later writes", "shard", shardID, "cause", shard.BackupDamage)
+		}
 		substitutes[shardID] = backup.Substitute{NodeID: shard.SourceNodeID, WriteFile: func(ctx context.Context, file backup.File) (archive.ShardFile, error) {
 			switch shard.Source {
 			case SourceReplica:
