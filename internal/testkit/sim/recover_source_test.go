@@ -75,7 +75,7 @@ func TestRecover_LeavesOnlyTheShardWhoseMostRecentLogIsDamaged(t *testing.T) {
 				require.ErrorContains(s.t, err, fmt.Sprintf("shard %d: its most recent copy is damaged, the replica on node %d", testedShard, damaged.id))
 				require.NotEmpty(s.t, findReplica(damaged.requireStatus(), testedShard).Damage)
 				for _, shard := range s.listDataShards()[1:] {
-					s.applyOnAny(newGet(s.getKey(shard, "key"), linearizable), s.nodes[:3]...)
+					s.applyOnAny(newGet(s.getKey(shard, "key"), linearizable), s.nodes...)
 				}
 
 				result, err = s.recoverWithOptions(recovery.SourceOptions{DiscardsDamaged: true})
