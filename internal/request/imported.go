@@ -99,7 +99,9 @@ func validateIdempotencyRecord(operation *onelogv1.Operation) *onelogv1.Error {
 		return NewTooLargeError("idempotency record size in bytes", len(operation.Value), maxIdempotencyRecordSize)
 	}
 	var response onelogv1.Response
-	if len(operation.Value) < FingerprintSize || response.UnmarshalVTUnsafe(operation.Value[FingerprintSize:]) != nil || !IsStorable(&response) {
+	encoded := operation.Value[min(FingerprintSize, len(operation.Value)):]
+	resultCount, isWellFormed := countFields(encoded, responseResultsField)
+	if !isWellFormed || resultCount > MaxOperationCount || response.UnmarshalVTUnsafe(encoded) != nil || !IsStorable(&response) {
 		return NewInvalidError("the value (%d bytes) is not an exported idempotency record", len(operation.Value))
 	}
 	return nil

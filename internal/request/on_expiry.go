@@ -26,9 +26,11 @@ func SetOnExpiry(put *onelogv1.Operation, operations []*onelogv1.Operation) *one
 	return nil
 }
 
-// DecodeOnExpiry returns copies of the operations in encoded, or nil if it is empty or malformed.
+// DecodeOnExpiry returns copies of the operations in encoded, or nil if it is empty, malformed or beyond its limits.
 func DecodeOnExpiry(encoded []byte) []*onelogv1.Operation {
-	if len(encoded) == 0 {
+	if len(encoded) == 0 || len(encoded) > MaxOnExpirySize {
+		return nil
+	} else if count, isWellFormed := countFields(encoded, listOperationsField); !isWellFormed || count > MaxOnExpiryCount {
 		return nil
 	}
 	var list onelogv1.OperationList
@@ -50,9 +52,10 @@ func validateOnExpiry(put *onelogv1.Operation) *onelogv1.Error {
 	}
 	operations := DecodeOnExpiry(put.OnExpiry)
 	if len(operations) == 0 {
+		if count, _ := countFields(put.OnExpiry, listOperationsField); count > MaxOnExpiryCount {
+			return NewTooLargeError("operation count of on_expiry", count, MaxOnExpiryCount)
+		}
 		return NewInvalidError("on_expiry is empty or malformed, expected 1 to %d operations", MaxOnExpiryCount)
-	} else if len(operations) > MaxOnExpiryCount {
-		return NewTooLargeError("operation count of on_expiry", len(operations), MaxOnExpiryCount)
 	}
 	for index, operation := range operations {
 		failure := validateExpiryOperation(put.Key, operation)

@@ -88,12 +88,12 @@ func CountElements(encoded []byte, message proto.Message) (requestCount, operati
 	switch message.(type) {
 	case *onelogv1.RequestBatch:
 		requestsWellFormed := true
-		wellFormed = visitFields(encoded, BatchRequestsField, func(encodedRequest []byte) {
+		wellFormed = request.VisitFields(encoded, BatchRequestsField, func(encodedRequest []byte) {
 			requestCount++
-			requestsWellFormed = visitFields(encodedRequest, requestOperationsField, countOperation) && requestsWellFormed
+			requestsWellFormed = request.VisitFields(encodedRequest, requestOperationsField, countOperation) && requestsWellFormed
 		}) && requestsWellFormed
 	case *onelogv1.TransactRequest:
-		requestCount, wellFormed = 1, visitFields(encoded, transactOperationsField, countOperation)
+		requestCount, wellFormed = 1, request.VisitFields(encoded, transactOperationsField, countOperation)
 	default:
 		requestCount, operationCount = 1, 1
 	}
@@ -106,22 +106,4 @@ func CountElements(encoded []byte, message proto.Message) (requestCount, operati
 		failure = request.NewTooLargeError("operation count of the message", operationCount, request.MaxBatchOperationCount)
 	}
 	return requestCount, operationCount, failure
-}
-
-// visitFields visits each occurrence of a length-delimited field, and reports
-// whether the message is well formed.
-func visitFields(encoded []byte, field protowire.Number, visit func([]byte)) bool {
-	for len(encoded) > 0 {
-		number, wireType, size := protowire.ConsumeField(encoded)
-		if size < 0 || !number.IsValid() {
-			return false
-		}
-		if number == field && wireType == protowire.BytesType {
-			_, _, tagSize := protowire.ConsumeTag(encoded)
-			content, _ := protowire.ConsumeBytes(encoded[tagSize:])
-			visit(content)
-		}
-		encoded = encoded[size:]
-	}
-	return true
 }

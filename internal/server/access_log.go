@@ -44,6 +44,6 @@ func (s *Server) logDeniedAction(principal *security.Principal, address, action 
 }
 
 // logDeniedRequest omits the error, which names a key.
-func (c *caller) logDeniedRequest() {
-	c.server.config.AccessLog.LogEvent("request denied", c.principal, c.connection.RemoteAddr().String())
+func (s *Server) logDeniedRequest(principal *security.Principal, source *connection) {
+	s.config.AccessLog.LogEvent("request denied", principal, source.RemoteAddr().String())
 }

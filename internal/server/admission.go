@@ -89,17 +89,15 @@ func (e *exchange) admitRequest(now time.Duration) *onelogv1.Error {
 		e.recordOverdue()
 		return failure
 	}
+	failure = e.batch.principal.Authorize(e.message)
 	if e.message.Step != nil && e.batch.connection.class == request.ClassClient {
-		e.batch.logDeniedRequest()
-		return request.NewError(onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "only a node may send a step of a transaction")
+		failure = request.NewError(onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "only a node may send a step of a transaction")
+	}
+	if failure != nil {
+		e.batch.server.logDeniedRequest(e.batch.principal, e.batch.connection)
+		return failure
 	}
 	slot, failure := request.Validate(e.message)
-	if failure == nil {
-		failure = e.batch.principal.Authorize(e.message)
-		if failure != nil {
-			e.batch.logDeniedRequest()
-		}
-	}
 	if failure == nil && e.batch.view == nil {
 		failure = newNotJoinedError()
 	}

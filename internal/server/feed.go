@@ -46,10 +46,18 @@ type feedCall struct {
 
 // serveFeed returns why the feed has ended.
 func (s *Server) serveFeed(ctx context.Context, call feedCall) *feed.Failure {
+	failure := s.runFeed(ctx, call)
+	if failure.Code == feed.CodePermissionDenied {
+		s.logDeniedRequest(call.principal, call.connection)
+	}
+	return failure
+}
+
+func (s *Server) runFeed(ctx context.Context, call feedCall) *feed.Failure {
 	call.connection.beginRequest()
 	defer call.connection.endRequest()
 	if !call.principal.IsPrivileged() && len(call.principal.ReadPrefixes) == 0 {
-		return &feed.Failure{Code: feed.CodePermissionDenied, Message: fmt.Sprintf("certificate %q has no read permission", call.principal.Name)}
+		return &feed.Failure{Code: feed.CodePermissionDenied, Message: call.principal.NewDenial("certificate %q has no read permission", call.principal.Name).Message}
 	}
 	maxCount := max(s.config.MemoryBudget/feedBudgetBytes, minFeedCount)
 	defer s.feedCount.Add(-1)

@@ -37,7 +37,7 @@ type certificateDirectory string
 func createCertificates(t *testing.T) certificateDirectory {
 	directory := t.TempDir()
 	for _, arguments := range []string{
-		"ca", "node node --host 127.0.0.1,localhost", "admin admin", "client monitor",
+		"ca", "node node --host 127.0.0.1,localhost", "admin admin", "client monitor", "client follower --read {b}/",
 		"client owner --read {a}/ --write {a}/", "client reader --read {a}/", "client writer --write {a}/", "client other --read {a}x --write {a}x",
 	} {
 		commandLine{}.requireStatus(t, 0, append([]string{"cert", "--dir", directory}, strings.Fields(arguments)...)...)
@@ -132,6 +132,7 @@ func TestSecurity(t *testing.T) {
 	t.Run("ListenersRequireCertificates", c.testListeners)
 	t.Run("PrefixRolesHoldOnEveryProtocolAndNode", c.testPrefixRoles)
 	t.Run("StoredRepliesNeedPermission", c.testStoredReplies)
+	t.Run("NoKeyIsExempt", c.testExemptions)
 	t.Run("AdministrationNeedsRoleAndIsLogged", c.testAdministration)
 	t.Run("CallsAreRefusedBeforeTheirMessageIsRead", c.testEarlyRefusals)
 	t.Run("OnlyANodeSelectsItsClass", c.testClassClaims)
@@ -240,6 +241,28 @@ func (c secureCluster) testStoredReplies(t *testing.T) {
 		resolve("reader", "{a}/secret", 403)
 		s.newHTTPClient(c.loadConfig(t, "other")).RequireStatus(t, 403, "DELETE", "/v1/partition/{a}x", "")
 	}
+}
+
+func (c secureCluster) testExemptions(t *testing.T) {
+	ctx, endpoint := devtest.NewContext(t), "--endpoints="+c.endpoints[0]
+	probe := &onelogv1.Request{
+		Operations:     []*onelogv1.Operation{{Type: request.Put, Key: []byte("{a}/secret"), Condition: onelogv1.Condition_CONDITION_ABSENT}},
+		ImportPosition: &onelogv1.ImportPosition{ImportId: 1, EndsImport: true},
+	}
+	require.ErrorIs(t, client.GetError(c.newClient(t, "other").Do(ctx, probe)), client.ErrPermissionDenied)
+
+	// An import needs only its own keys, and still raises their versions to the time in microseconds.
+	input := filepath.Join(t.TempDir(), "records.jsonl")
+	require.NoError(t, os.WriteFile(input, []byte(`{"key": "{a}/imported", "value": "1"}`+"\n"), 0o600))
+	c.newCommandLine("writer").requireStatus(t, 0, "import", input, endpoint)
+	imported, err := c.newClient(t, "owner").Get(ctx, "{a}/imported")
+	require.NoError(t, err)
+	require.Greater(t, imported.Version, uint64(time.Now().Add(-time.Hour).UnixMicro()))
+
+	const denial = `"request denied" principal=follower`
+	s := c.servers[0]
+	s.newHTTPClient(c.loadConfig(t, "follower")).RequireStatus(t, 403, "GET", "/v1/changes", "")
+	devtest.WaitUntil(t, "the log line of a denied feed", func() bool { return strings.Contains(s.readLog(t), denial) })
 }
 
 func (c secureCluster) testAdministration(t *testing.T) {

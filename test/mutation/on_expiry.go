@@ -56,7 +56,7 @@ var onExpiryMutations = []mutation{
 	},
 	{
 		name:         "on_expiry_needs_no_permission",
-		replacements: []replacement{{"internal/server/security/principal.go", "len(operation.OnExpiry) > 0", "false"}},
+		replacements: []replacement{{"internal/server/security/authorize.go", "DecodeOnExpiry(operation.OnExpiry)", "DecodeOnExpiry(nil)"}},
 		tests:        []testName{{"test/api", "TestSecurity"}},
 	},
 }

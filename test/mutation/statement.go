@@ -38,12 +38,12 @@ var statementMutations = []mutation{
 	},
 	{
 		name:         "resolve_reveals_results",
-		replacements: []replacement{{"internal/server/security/principal.go", "OmitsResults = true", "OmitsResults = false"}},
+		replacements: []replacement{{"internal/server/security/authorize.go", "OmitsResults = true", "OmitsResults = false"}},
 		tests:        []testName{{"test/api", "TestSecurity"}},
 	},
 	{
 		name:         "check_needs_no_permission",
-		replacements: []replacement{{"internal/server/security/principal.go", "operation.Type == request.Check || ", ""}},
+		replacements: []replacement{{"internal/server/security/authorize.go", "operation.Type == request.Check || ", ""}},
 		tests:        []testName{{"test/api", "TestSecurity"}},
 	},
 	{

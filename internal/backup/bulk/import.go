@@ -38,8 +38,9 @@ type ImportOptions struct {
 	OnProgress func(Position)
 
 	// id is random, and equal in all calls that resume one import.
-	id      uint64
-	limiter *rate.Limiter
+	id           uint64
+	limiter      *rate.Limiter
+	isRestricted *atomic.Bool
 }
 
 // partsPerSecond divides ImportOptions.Rate, so that a limited import sends no long bursts.
@@ -90,6 +91,7 @@ func Import(ctx context.Context, input io.Reader, options ImportOptions) (Import
 		resumed = options.Checkpoint.content
 	}
 	options.id, options.ShardCount, options.limiter = resumed.ImportID, max(options.ShardCount, 1), newLimiter(options.Rate)
+	options.isRestricted = new(atomic.Bool)
 	input = newTextReader(newGzipReader(input))
 	if options.IsCSV {
 		input = &csvConverter{input: input}
@@ -103,9 +105,11 @@ func Import(ctx context.Context, input io.Reader, options ImportOptions) (Import
 	var progressTime atomic.Pointer[time.Time]
 	progressTime.Store(new(time.Now()))
 	d := dispatcher{hasOnExpiry: resumed.Position.HasOnExpiry, counterWriter: newLane(options, &progressTime), checkpoint: options.Checkpoint, openExportCount: resumed.Position.OpenExportCount, expiring: expiring}
+	var writers []*lane
 	for index := range d.lanes {
 		d.lanes[index] = make(chan laneJob, pipelineDepth+1)
 		writer := newLane(options, &progressTime)
+		writers = append(writers, writer)
 		if options.Checkpoint != nil {
 			writer.position = &onelogv1.ImportPosition{ImportId: options.id}
 		}
@@ -122,9 +126,8 @@ func Import(ctx context.Context, input io.Reader, options ImportOptions) (Import
 	// The shards may forget the import only once no run can repeat a chunk. That
 	// only frees space, so its failure does not change the outcome.
 	if options.Checkpoint.Save() == nil {
-		writer := newLane(options, &progressTime)
-		writer.position = &onelogv1.ImportPosition{ImportId: options.id, Batch: options.Checkpoint.GetPosition().LineCount, EndsImport: true}
-		_ = writer.writeToAllShards(ctx, numberedRecord{})
+		end := &onelogv1.ImportPosition{ImportId: options.id, Batch: options.Checkpoint.GetPosition().LineCount, EndsImport: true}
+		_ = newLane(options, &progressTime).endImport(ctx, end, writers)
 	}
 	return summary, nil
 }

@@ -48,8 +48,11 @@ type lane struct {
 	// progressTime is when a write was last accepted. All lanes share it, because
 	// they compete for the same capacity.
 	progressTime *atomic.Pointer[time.Time]
-	// limiter is shared too.
-	limiter *rate.Limiter
+	// limiter and isRestricted are shared too.
+	limiter      *rate.Limiter
+	isRestricted *atomic.Bool
+	// shardKeys has a key of each shard that the lane has written in a restricted import.
+	shardKeys map[uint32][]byte
 	// winningLines is scratch space: the line of each key of a batch that takes effect.
 	winningLines map[recordID]uint64
 	counts       writeCounts
@@ -66,6 +69,7 @@ func newLane(options ImportOptions, progressTime *atomic.Pointer[time.Time]) *la
 	return &lane{
 		store: options.Store, shardCount: options.ShardCount, request: newPutRequest(options.id, options.IsIfAbsent), timeout: cmp.Or(options.Timeout, DefaultTimeout),
 		progressTime: progressTime, limiter: options.limiter, winningLines: map[recordID]uint64{}, nextIndexes: map[uint32]uint32{},
+		isRestricted: options.isRestricted, shardKeys: map[uint32][]byte{},
 	}
 }
 
@@ -84,6 +88,10 @@ func (l *lane) writeToAllShards(ctx context.Context, line numberedRecord) error 
 			missingCount--
 		}
 	}
+	return l.writeBatches(ctx, records)
+}
+
+func (l *lane) writeBatches(ctx context.Context, records []numberedRecord) error {
 	for batch := range slices.Chunk(records, request.MaxImportBatchSize) {
 		if err := l.writeBatch(ctx, batch); err != nil {
 			return err
@@ -101,7 +109,8 @@ func (l *lane) raiseCounters(ctx context.Context, counter numberedRecord) error 
 	}
 	err := l.writeToAllShards(ctx, counter)
 	if counter.versionCounter == request.MinVersionCounter && errors.Is(err, client.ErrPermissionDenied) {
-		return nil // Before format version 4, a node admits only administrators. Any other caller's first record is refused too.
+		l.isRestricted.Store(true)
+		return nil
 	}
 	return err
 }
@@ -111,6 +120,11 @@ func (l *lane) raiseCounters(ctx context.Context, counter numberedRecord) error 
 func (l *lane) writeRecords(ctx context.Context, records []numberedRecord) error {
 	for batch := range slices.Chunk(records, request.MaxImportBatchSize) {
 		firstLineNumber := batch[0].lineNumber
+		if l.isRestricted.Load() {
+			if err := l.raiseNewCounters(ctx, batch); err != nil {
+				return err
+			}
+		}
 		if batch = l.removeSuperseded(batch); l.position != nil {
 			l.position.Batch = firstLineNumber
 			l.assignIndexes(batch)

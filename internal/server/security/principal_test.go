@@ -1,15 +1,17 @@
 package security
 
 import (
+	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
-	"net/url"
+	"crypto/x509/pkix"
+	"encoding/asn1"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -29,24 +31,33 @@ func TestIssueCertificate_RoundTripsAnyPrefixAndEndsWithAuthority(t *testing.T) 
 	require.ErrorContains(t, err, "not a CA")
 }
 
+// createCertificate has uri without the normalization of package url.
+func createCertificate(t *testing.T, uri string) *x509.Certificate {
+	names, err := asn1.Marshal([]asn1.RawValue{{Class: asn1.ClassContextSpecific, Tag: uriTag, Bytes: []byte(uri)}})
+	require.NoError(t, err)
+	publicKey, privateKey, err := ed25519.GenerateKey(nil)
+	require.NoError(t, err)
+	template := &x509.Certificate{ExtraExtensions: []pkix.Extension{{Id: subjectAlternativeNameID, Value: names}}}
+	encoded, err := x509.CreateCertificate(rand.Reader, template, template, publicKey, privateKey)
+	require.NoError(t, err)
+	certificate, err := x509.ParseCertificate(encoded)
+	require.NoError(t, err)
+	return certificate
+}
+
 func TestParsePrincipal_GrantsNothingForMalformedRoles(t *testing.T) {
-	for _, text := range []string{"onelog:read", "onelog:write?prefix=%zz", "onelog:read?prefx=a", "onelog://node", "other:admin"} {
-		uri, err := url.Parse(text)
-		require.NoError(t, err)
-		require.Zero(t, *parsePrincipal(&x509.Certificate{URIs: []*url.URL{uri}}), text)
+	for _, uri := range []string{
+		"onelog:read", "onelog:write?prefix=%zz", "onelog:read?prefx=a", "onelog://node", "onelog:read?prefix", "onelog:read?prefix=#", "onelog:read?prefix=#a",
+		"onelog:write?prefix=a#b", "onelog:write?prefix=&a", "onelog:read?prefix=a&prefix", "onelog:admin?prefix=a", "onelog:node#", "onelog:backup?",
+	} {
+		principal := parsePrincipal(createCertificate(t, uri))
+		require.Equal(t, Principal{MalformedRoles: []string{uri}}, *principal)
+		require.Contains(t, principal.Authorize(&onelogv1.Request{Scan: &onelogv1.ScanRequest{}}).GetMessage(), uri)
 	}
+	require.Zero(t, *parsePrincipal(createCertificate(t, "other:admin")))
+	require.Equal(t, Principal{ReadPrefixes: []string{"{a}", "b=c"}}, *parsePrincipal(createCertificate(t, "ONELOG:read?prefix=%7Ba}&prefix=b=c")))
 }
 
 func TestGetPrincipal_GrantsNothingWithoutVerifiedCertificate(t *testing.T) {
-	unverified := &x509.Certificate{URIs: (&Principal{IsNode: true}).encodeRoles()}
-	require.Zero(t, *GetPrincipal(&tls.ConnectionState{PeerCertificates: []*x509.Certificate{unverified}}))
-}
-
-// The stored result would make a resolve of the partition's owner report a write as applied that never was.
-func TestAuthorize_RefusesAResumeThatStoresAResultInAnotherPartition(t *testing.T) {
-	principal := &Principal{WritePrefixes: []string{"{acct:9}/"}}
-	message := &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Resume, Key: []byte("{acct:7}/balance"), ImportId: 1}}}
-	require.Nil(t, principal.Authorize(message))
-	message.Idempotency = &onelogv1.Idempotency{Key: []byte("payment/19")}
-	require.Equal(t, onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, principal.Authorize(message).GetCode())
+	require.Zero(t, *GetPrincipal(&tls.ConnectionState{PeerCertificates: []*x509.Certificate{createCertificate(t, "onelog:node")}}))
 }

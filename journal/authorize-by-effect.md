@@ -1,0 +1,41 @@
+---
+kind: bug
+area: security
+status: current
+---
+# A request could store or reveal something outside its certificate's prefixes
+
+## How it showed
+
+Independent checks by models found four faults:
+
+| Fault | Cause |
+|---|---|
+| A certificate that may only read an account took its idempotency key with `[get account, put report]`. The owner's `resolve` then called an unpaid debit `applied` | Each operation was authorized by its type, but the result is stored in the partition of the first one |
+| Any writer learned whether any key exists, and its version | `ends_import` and the first `version_counter` were exempt, because their key "only selects a shard". The repeat of an import position returns that key's version |
+| A denied feed was not in the audit log | Only the path of requests logged denials |
+| `onelog:read?prefix` and `onelog:read?prefix=#a` granted all keys | `url.ParseQuery` is lenient, and every shortened prefix covers more keys |
+
+Validation also preceded authorization, and decoded lists without counting them: 48 imported results with 2 million empty elements each stalled a node for 7 s.
+
+## Fix
+
+Every key of a request must be under a prefix of the certificate, and a stored result counts as a write of the first key. Authorization comes first. The lists
+in `on_expiry` and in an imported result are counted before they are decoded. Operation types above `erase` are for administrators, so a new one is denied by default.
+
+| Option for the import's two requests | Result |
+|---|---|
+| Return version 0 for them | The exemption had already leaked once, through a resume with an idempotency key. A wait for the key's lock would still reveal something |
+| No exemption (chosen) | An import whose certificate is denied some shard addresses each shard with the key of its first record there |
+
+Roles are parsed from the certificate's extension, because `url.Parse` drops a final `#` without a trace. A malformed role grants nothing, and each denial names it. Refusing
+the whole certificate would show its holder only a TLS alert.
+
+## Cost
+
+An import with a certificate for some prefixes logs up to 30 denials at its start, and makes one more write per shard. If it is resumed, a shard that only an earlier run has written keeps a progress record of at most 270 bytes.
+
+## Tests
+
+`TestAuthorize_RequiresWhatEachOperationAndOptionStoresAndReveals` combines every operation type in four positions with every field of the request, by reflection, for six certificates.
+`TestSecurity/NoKeyIsExempt` covers the import and the feed's log line.
