@@ -130,11 +130,18 @@ The newest backup always stays. The command needs no cluster and no private key,
 		if err != nil {
 			return err
 		}
+		if result.DeleteMarkerCount > 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "Warning: %s.\n", archive.DeleteMarkerNotice)
+		}
 		if *isJSON {
 			return printJSON(command.OutOrStdout(), result)
 		}
-		_, err = fmt.Fprintf(command.OutOrStdout(), "Deleted %d backups: %d objects, %s. The oldest restore point is of %s.\n",
-			result.BackupCount, result.ObjectCount, humanize.IBytes(uint64(result.SizeBytes)), archive.FormatTime(result.FirstPointTime))
+		action := "Deleted"
+		if result.DeleteMarkerCount > 0 {
+			action = "Added delete markers for"
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "%s %d backups: %d objects, %s. The oldest restore point is of %s.\n",
+			action, result.BackupCount, result.ObjectCount, humanize.IBytes(uint64(result.SizeBytes)), archive.FormatTime(result.FirstPointTime))
 		return err
 	}
 	return command

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -39,15 +40,25 @@ type backupSummary struct {
 type pointRange struct {
 	FirstTime time.Time `json:"first_time"`
 	LastTime  time.Time `json:"last_time"`
+	// FollowsGap is set if the log does not continue that of the previous range.
+	FollowsGap bool `json:"follows_gap,omitempty"`
 }
 
-// listPointRanges joins the spans that no gap separates.
+// maxPointInterval is the longest time between two restore points of one range.
+const maxPointInterval = 5 * time.Second
+
+// listPointRanges joins the points that neither a gap nor more than maxPointInterval separates.
 func listPointRanges(spans []archive.Span) (ranges []pointRange) {
-	for index, span := range spans {
-		if index > 0 && !span.First.FollowsGap && !span.First.CutTime.Before(spans[index-1].Last.CutTime) {
-			ranges[len(ranges)-1].LastTime = span.Last.CutTime
-		} else if !span.First.CutTime.IsZero() {
-			ranges = append(ranges, pointRange{span.First.CutTime, span.Last.CutTime})
+	for _, span := range spans {
+		for index, pointTime := range span.PointTimes {
+			followsGap := index == 0 && span.First.FollowsGap && len(ranges) > 0
+			if len(ranges) > 0 && !followsGap {
+				if last := &ranges[len(ranges)-1]; !pointTime.Before(last.LastTime) && pointTime.Sub(last.LastTime) <= maxPointInterval {
+					last.LastTime = pointTime
+					continue
+				}
+			}
+			ranges = append(ranges, pointRange{pointTime, pointTime, followsGap})
 		}
 	}
 	return ranges
@@ -117,10 +128,12 @@ each shard is copied at its own moment, and nothing resumes.`,
 			details = fmt.Sprintf("%d shards had no leader, and may lack acknowledged writes: %s\n", len(shardIDs), formatIDs(shardIDs))
 		}
 		for index, points := range summary.RestorePoints {
-			if index > 0 {
+			if points.FollowsGap {
 				details += "The log has a gap.\n"
+			} else if index > 0 {
+				details += "No restore point until the next range, although the log is complete.\n"
 			}
-			if len(spans) > 1 || points.LastTime.After(points.FirstTime) {
+			if len(spans) > 1 || len(summary.RestorePoints) > 1 || points.LastTime.After(points.FirstTime) {
 				details += fmt.Sprintf("Restore points from %s to %s.\n", archive.FormatTime(points.FirstTime), archive.FormatTime(points.LastTime))
 			}
 		}
@@ -162,5 +175,8 @@ func runBackup(command *cobra.Command, flags *clientFlags, directory backup.Dire
 		defer lock.Close()
 	}
 	manifest, err := create(command.Context(), admin, directory, newShardProgress(command, "copied"))
-	return []archive.Span{{First: manifest, Last: manifest}}, err
+	if err != nil {
+		return nil, err
+	}
+	return []archive.Span{{First: manifest, Last: manifest, PointTimes: slices.DeleteFunc([]time.Time{manifest.CutTime}, time.Time.IsZero)}}, nil
 }

@@ -63,7 +63,7 @@ func (f *clientFlags) getEndpoints() []string {
 
 func (f *clientFlags) getDialer() (rpc.Dialer, error) {
 	config, err := f.getClientConfig()
-	return rpc.Dialer{Network: network.TCP{}, TLS: config.TLS}, err
+	return rpc.Dialer{Network: network.TCP{}, TLS: config.TLS, LoadTLS: f.tlsFiles.LoadClientConfig}, err
 }
 
 func (f *clientFlags) getClientConfig() (client.Config, error) {

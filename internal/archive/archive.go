@@ -13,6 +13,7 @@
 //   - An object is durable before any other one names it. Prune deletes manifests first.
 //   - A snapshot is valid for a segment if that has its history number, and a LogRange that began before the
 //     snapshot did. All its later entries are then in the segments from ShardFile.FirstSegment on.
+//   - FindDamage is the one check that snapshots and a log exist and fit. It precedes each adoption, restore and prune.
 //   - A writer needs only manifests and segment headers, which are not encrypted, and so no private key.
 //   - A reader checks every checksum and that entries are consecutive. It never omits an object that it needs.
 package archive
@@ -88,15 +89,17 @@ type Label struct {
 	Recipients []string `json:"recipients,omitempty"`
 }
 
-// CheckEmpty ignores the lock, and a temporary file of the label.
-func (a *Archive) CheckEmpty(ctx context.Context) error {
-	objects, err := a.store.List(ctx, "", "")
+// CreateRoot fails unless the location is empty. It ignores the lock, and a temporary file of the label.
+func (a *Archive) CreateRoot(ctx context.Context) error {
+	objects, err := a.store.List(ctx, "", objectstore.NameRange{})
 	if slices.ContainsFunc(objects, func(object objectstore.Object) bool {
 		return object.Name != LockName && !strings.HasPrefix(object.Name, labelName+".")
 	}) {
 		return retry.MarkPermanent(fmt.Errorf("backup destination %s is not empty", a.location))
+	} else if err != nil {
+		return err
 	}
-	return err
+	return a.store.CreateRoot()
 }
 
 // CreateLabel makes an empty location an archive of a cluster, or returns the label of that archive.
@@ -105,7 +108,7 @@ func (a *Archive) CreateLabel(ctx context.Context, clusterID uint64) (*Label, er
 	if !errors.Is(err, os.ErrNotExist) {
 		return label, err
 	}
-	if err = a.CheckEmpty(ctx); err == nil {
+	if err = a.CreateRoot(ctx); err == nil {
 		label = &Label{ArchiveID: max(rand.Uint64(), 1), ClusterID: clusterID, Recipients: a.keys.publicKeys}
 		err = a.createJSON(ctx, labelName, FirstFormatVersion, label)
 	}

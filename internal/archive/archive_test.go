@@ -43,7 +43,8 @@ func TestSegment_IsReadOnlyWithOneOfItsPrivateKeys(t *testing.T) {
 	require.NoError(t, writer.CreateSegment(t.Context(), 1, data))
 	require.NoError(t, writer.CreateSegment(t.Context(), 1, data), "a repeat after a lost reply")
 	require.ErrorIs(t, writer.CreateSegment(t.Context(), 1, data[1:]), ErrConflict)
-	require.NoError(t, writer.VerifySegment(t.Context(), 7, 1))
+	_, err = writer.VerifySegment(t.Context(), 7, 1)
+	require.NoError(t, err)
 	for index, identity := range append(identities, "") {
 		segment, err := openArchive(t, directory, Keys{Identities: identity}).ReadSegment(t.Context(), manifest, 1, nil)
 		if index < 2 {
@@ -110,7 +111,8 @@ func TestReadSegment_ReadsOnlyTheBlocksOfItsShardsAndReportsTheirDamage(t *testi
 		_, err := opened.ReadSegment(t.Context(), manifest, 1, []uint32{2 * shardCount})
 		require.ErrorIs(t, err, ErrDamaged, "%d bytes", len(damaged))
 		require.NotErrorIs(t, err, io.EOF)
-		require.ErrorIs(t, opened.VerifySegment(t.Context(), 7, 1), ErrDamaged)
+		_, err = opened.VerifySegment(t.Context(), 7, 1)
+		require.ErrorIs(t, err, ErrDamaged)
 	}
 }
 

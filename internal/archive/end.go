@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/dorellpay/onelog/internal/storage/disk"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 const endMarkerName = "END"
@@ -19,8 +21,8 @@ type endMarker struct {
 	LastSegment uint64 `json:"last_segment"`
 }
 
-// WriteEndMarker follows the creation of a segment.
-func (a *Archive) WriteEndMarker(ctx context.Context, archiveID, sequence uint64) error {
+// writeEndMarker follows the creation of a segment.
+func (a *Archive) writeEndMarker(ctx context.Context, archiveID, sequence uint64) error {
 	payload, err := json.Marshal(endMarker{archiveID, sequence})
 	if err != nil {
 		return err
@@ -28,9 +30,20 @@ func (a *Archive) WriteEndMarker(ctx context.Context, archiveID, sequence uint64
 	return a.store.Replace(ctx, endMarkerName, disk.EncodeFile(FirstFormatVersion, payload))
 }
 
+// FindHeaderBefore returns the last valid header before a segment, or nil.
+func (a *Archive) FindHeaderBefore(ctx context.Context, archiveID, sequence uint64) (*nodev1.SegmentHeader, error) {
+	sequences, err := a.listSegments(ctx, 1, sequence)
+	for _, previous := range slices.Backward(sequences) {
+		if header, err := a.ReadHeader(ctx, archiveID, previous); !errors.Is(err, ErrDamaged) {
+			return header, err
+		}
+	}
+	return nil, err
+}
+
 // LogEnd describes the end of an archive's log.
 type LogEnd struct {
-	// LastSegment is the highest sequence number that exists.
+	// LastSegment is the highest sequence number that exists, and at least that of the manifest.
 	LastSegment uint64
 	// Damage wraps ErrDamaged if later segments have existed, or may have.
 	Damage error
@@ -49,9 +62,16 @@ func (a *Archive) FindLogEnd(ctx context.Context, newest *Manifest) (end LogEnd,
 		return end, err
 	case marker.ArchiveID != newest.ArchiveID:
 		end.Damage = a.newDamageError(endMarkerName, fmt.Errorf("it is of archive %d, expected archive %d", marker.ArchiveID, newest.ArchiveID))
+		marker = endMarker{}
 	}
-	end.LastSegment, err = a.FindLastSegment(ctx, newest.LastSegment)
-	if end.Damage == nil && end.LastSegment < marker.LastSegment {
+	// The listing begins at the marker, because the log since the manifest has a segment for each second.
+	end.LastSegment, err = a.FindLastSegment(ctx, max(marker.LastSegment, newest.LastSegment))
+	if err == nil && end.LastSegment == marker.LastSegment {
+		if err = a.checkExistence(ctx, getSegmentName(marker.LastSegment)); errors.Is(err, os.ErrNotExist) {
+			end.LastSegment, err = a.FindLastSegment(ctx, newest.LastSegment)
+		}
+	}
+	if err == nil && end.Damage == nil && end.LastSegment < marker.LastSegment {
 		end.Damage = a.newDamageError(getSegmentName(end.LastSegment+1),
 			fmt.Errorf("it does not exist, although the log had reached segment %d", marker.LastSegment))
 	}

@@ -7,6 +7,8 @@ import (
 	"regexp"
 	"strconv"
 	"time"
+
+	"github.com/dorellpay/onelog/internal/storage/objectstore"
 )
 
 // firstManifestName is the name of an archive's first manifest. A later one adds the segment that follows its predecessor.
@@ -74,12 +76,13 @@ func (a *Archive) CreateManifest(ctx context.Context, manifest, previous *Manife
 	if previous != nil {
 		name += "-" + formatSequence(previous.LastSegment+1)
 	}
+	manifest.name = name
 	return a.createJSON(ctx, name, version, manifest)
 }
 
 // ListManifests returns the names of the manifests, oldest first.
 func (a *Archive) ListManifests(ctx context.Context) (names []string, _ error) {
-	objects, err := a.store.List(ctx, firstManifestName, "")
+	objects, err := a.store.List(ctx, firstManifestName, objectstore.NameRange{})
 	for _, object := range objects {
 		if manifestNamePattern.MatchString(object.Name) {
 			names = append(names, object.Name)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -28,7 +29,7 @@ func (m *Manifest) AdvancePoint(header *nodev1.SegmentHeader) *Manifest {
 	point := *m
 	if header.PointSequence > m.LastSegment {
 		point.LastSegment, point.CutTime = header.PointSequence, time.UnixMilli(int64(header.PointTimeMs)).UTC()
-		point.EndTime = point.CutTime
+		point.EndTime, point.ReplicaCount = point.CutTime, cmp.Or(int(header.PointReplicaCount), m.ReplicaCount)
 	}
 	return &point
 }
@@ -47,7 +48,10 @@ func (a *Archive) FindPoint(ctx context.Context, until time.Time) (*Manifest, er
 			return nil, fmt.Errorf("%w%s", err, adviseOlderManifest(err, name != names[0]))
 		}
 		if until.IsZero() || !manifest.getPointTime().After(until) {
-			return a.searchPoints(ctx, manifest, next, until)
+			// Without the manifest's own segment, the search in the previous one's log finds the last point before the loss.
+			if name == names[0] || !errors.Is(a.checkExistence(ctx, getSegmentName(manifest.LastSegment)), os.ErrNotExist) {
+				return a.searchPoints(ctx, manifest, next, until)
+			}
 		}
 		next = manifest
 	}
@@ -112,7 +116,7 @@ func (a *Archive) ReadPositions(ctx context.Context, point *Manifest) ([]*nodev1
 		return nil, err
 	}
 	for index, file := range point.Shards {
-		if len(header.Ranges) != len(point.Shards) || !file.IsContinuedBy(header.Ranges[index]) || file.Index > header.Ranges[index].LastIndex {
+		if len(header.Ranges) != len(point.Shards) || !file.IsReachedBy(header.Ranges[index]) {
 			return nil, a.newDamageError(getSegmentName(point.LastSegment),
 				fmt.Errorf("its log does not continue the snapshot of shard %d at index %d, so a manifest is missing", file.ShardID, file.Index))
 		}
@@ -123,6 +127,8 @@ func (a *Archive) ReadPositions(ctx context.Context, point *Manifest) ([]*nodev1
 // Span is a manifest with the restore points that belong to it.
 type Span struct {
 	First, Last *Manifest
+	// PointTimes has the ascending times of the restore points, once VerifySpan has set it.
+	PointTimes []time.Time
 }
 
 // ListSpans returns the spans of all manifests, oldest first.
@@ -137,7 +143,7 @@ func (a *Archive) ListSpans(ctx context.Context) ([]Span, error) {
 		if index+1 < len(manifests) {
 			next = manifests[index+1]
 		}
-		spans[index] = Span{manifest, manifest}
+		spans[index] = Span{First: manifest, Last: manifest}
 		end, err := a.findSpanEnd(ctx, manifest, next)
 		if err = cmp.Or(err, end.Damage); err == nil && end.LastSegment > manifest.LastSegment {
 			var header *nodev1.SegmentHeader
@@ -152,11 +158,18 @@ func (a *Archive) ListSpans(ctx context.Context) ([]Span, error) {
 }
 
 // ReadManifests returns all manifests, oldest first, and fails if there is none.
-func (a *Archive) ReadManifests(ctx context.Context) ([]*Manifest, error) {
+func (a *Archive) ReadManifests(ctx context.Context) (manifests []*Manifest, _ error) {
 	names, err := a.requireManifests(ctx)
-	manifests := make([]*Manifest, len(names))
-	for index := 0; err == nil && index < len(names); index++ {
-		manifests[index], err = a.ReadManifest(ctx, names[index])
+	for index, name := range names {
+		manifest, err := a.ReadManifest(ctx, name)
+		if errors.Is(err, os.ErrNotExist) && index+1 < len(names) {
+			// A prune has deleted it since the listing, and all older ones before it.
+			manifests = nil
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		manifests = append(manifests, manifest)
 	}
 	return manifests, err
 }

@@ -2,8 +2,10 @@ package archive
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/storage/objectstore"
@@ -16,17 +18,41 @@ type PruneResult struct {
 	SizeBytes   int64 `json:"size_bytes"`
 	// FirstPointTime is that of the oldest remaining restore point.
 	FirstPointTime time.Time `json:"first_point_time"`
+	// DeleteMarkerCount of the objects remain in a versioned bucket, behind a delete marker.
+	DeleteMarkerCount int `json:"delete_marker_count,omitempty"`
 }
+
+// DeleteMarkerNotice explains a DeleteMarkerCount.
+const DeleteMarkerNotice = "the bucket is versioned, so the objects only have delete markers: " +
+	"they take space and keep erased values until the bucket's rule for noncurrent versions has expired them"
 
 // Prune deletes the objects that no restore point from keepTime on needs. It keeps the newest manifest, and with a zero
 // keepTime all. It may run beside a writer, and may be interrupted: a manifest goes before the objects that it names.
+// It deletes nothing if the backup that would become the oldest is damaged.
 func (a *Archive) Prune(ctx context.Context, keepTime time.Time) (result PruneResult, _ error) {
 	manifests, err := a.ReadManifests(ctx)
 	if err != nil {
 		return result, err
 	}
+	var expired []*Manifest
 	for ; len(manifests) > 1 && !manifests[1].CutTime.After(keepTime); manifests = manifests[1:] {
-		if err := a.store.Remove(ctx, manifests[0].name); err != nil {
+		expired = append(expired, manifests[0])
+	}
+	if len(expired) > 0 {
+		if err := a.checkRemainingBackups(ctx, manifests); err != nil {
+			return result, fmt.Errorf("nothing was deleted, because the backup of %s would replace the earlier ones: %w", FormatTime(manifests[0].CutTime), err)
+		}
+	}
+	var markerCount atomic.Int64
+	removeObject := func(ctx context.Context, name string) error {
+		keepsVersion, err := a.store.Remove(ctx, name)
+		if keepsVersion {
+			markerCount.Add(1)
+		}
+		return err
+	}
+	for _, manifest := range expired {
+		if err := removeObject(ctx, manifest.name); err != nil {
 			return result, err
 		}
 		result.BackupCount++
@@ -39,9 +65,17 @@ func (a *Archive) Prune(ctx context.Context, keepTime time.Time) (result PruneRe
 	for _, object := range unused {
 		result.ObjectCount, result.SizeBytes = result.ObjectCount+1, result.SizeBytes+object.SizeBytes
 	}
-	return result, runConcurrently(ctx, len(unused), getRequestLimit(), func(ctx context.Context, index int) error {
-		return a.store.Remove(ctx, unused[index].Name)
-	})
+	err = runConcurrently(ctx, len(unused), getRequestLimit(), func(ctx context.Context, index int) error { return removeObject(ctx, unused[index].Name) })
+	result.DeleteMarkerCount = int(markerCount.Load())
+	return result, err
+}
+
+// checkRemainingBackups checks the oldest. It also reads all its bytes if no other one remains.
+func (a *Archive) checkRemainingBackups(ctx context.Context, manifests []*Manifest) error {
+	if len(manifests) == 1 {
+		return a.VerifyPart(ctx, manifests[0], 0, 1, func(uint32) {})
+	}
+	return a.CheckPoint(ctx, manifests[0])
 }
 
 // listUnusedObjects omits the snapshots that a writer may yet name: those that began after the newest manifest's.
@@ -54,7 +88,7 @@ func (a *Archive) listUnusedObjects(ctx context.Context, manifests []*Manifest) 
 			usedNames[file.Name] = true
 		}
 	}
-	snapshots, err := a.store.List(ctx, "shard-", "")
+	snapshots, err := a.store.List(ctx, "shard-", objectstore.NameRange{})
 	if err != nil {
 		return nil, err
 	}
@@ -68,7 +102,7 @@ func (a *Archive) listUnusedObjects(ctx context.Context, manifests []*Manifest) 
 		}
 		return parseSequence(match[2]) > newest.Shards[parseSequence(match[1])-1].FirstSegment
 	})
-	segments, err := a.store.List(ctx, segmentPrefix, "")
+	segments, err := a.store.List(ctx, segmentPrefix, objectstore.NameRange{})
 	for _, object := range segments {
 		if match := segmentObjectPattern.FindStringSubmatch(object.Name); match != nil && parseSequence(match[1]) < firstSegment {
 			unused = append(unused, object)

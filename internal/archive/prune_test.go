@@ -1,25 +1,51 @@
 package archive
 
 import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
+
+// testArchive has one shard, whose log ends at index N in segment N.
+type testArchive struct {
+	*Archive
+	t *testing.T
+}
+
+func newTestArchive(t *testing.T, segmentCount uint64) testArchive {
+	opened := openArchive(t, t.TempDir(), Keys{})
+	for sequence := uint64(1); sequence <= segmentCount; sequence++ {
+		header := &nodev1.SegmentHeader{Sequence: sequence, Ranges: []*nodev1.LogRange{{StartSegment: 1, LastIndex: sequence}}}
+		data, err := opened.EncodeSegment(t.Context(), Segment{Header: header, Body: &nodev1.SegmentBody{}})
+		require.NoError(t, err)
+		require.NoError(t, opened.CreateSegment(t.Context(), sequence, data))
+	}
+	return testArchive{opened, t}
+}
+
+func (a testArchive) createSnapshot(firstSegment uint64) ShardFile {
+	file, data := NewShardFile(1, firstSegment), []byte("snapshot")
+	file.Index, file.SizeBytes, file.SHA256 = firstSegment-1, uint64(len(data)), fmt.Sprintf("%x", sha256.Sum256(data))
+	require.NoError(a.t, a.store.CreateExclusive(a.t.Context(), file.Name, data))
+	return file
+}
+
+func newManifest(lastSegment uint64, file ShardFile) *Manifest {
+	return &Manifest{LastSegment: lastSegment, CutTime: time.Unix(int64(lastSegment), 0), Shards: []ShardFile{file}}
+}
 
 // Two writers know the first manifest. The one that is late would name a snapshot that the prune has deleted.
 func TestPrune_KeepsEverySnapshotThatAFurtherManifestCanName(t *testing.T) {
-	ctx, opened := t.Context(), openArchive(t, t.TempDir(), Keys{})
-	createSnapshot := func(firstSegment uint64) ShardFile {
-		file := NewShardFile(1, firstSegment)
-		require.NoError(t, opened.store.CreateExclusive(ctx, file.Name, []byte("snapshot")))
-		return file
-	}
-	newManifest := func(lastSegment uint64, file ShardFile) *Manifest {
-		return &Manifest{LastSegment: lastSegment, Shards: []ShardFile{file}}
-	}
-	first, second := newManifest(2, createSnapshot(2)), newManifest(14, createSnapshot(14))
-	abandoned, next := createSnapshot(14), createSnapshot(15)
+	ctx, opened := t.Context(), newTestArchive(t, 16)
+	first, second := newManifest(2, opened.createSnapshot(2)), newManifest(14, opened.createSnapshot(14))
+	abandoned, next := opened.createSnapshot(14), opened.createSnapshot(15)
 	require.NoError(t, opened.CreateManifest(ctx, first, nil))
 	require.NoError(t, opened.CreateManifest(ctx, second, first))
 
@@ -33,4 +59,51 @@ func TestPrune_KeepsEverySnapshotThatAFurtherManifestCanName(t *testing.T) {
 		require.ErrorIs(t, opened.CreateManifest(ctx, newManifest(16, deleted), first), ErrConflict, deleted.Name)
 	}
 	require.NoError(t, opened.CreateManifest(ctx, newManifest(16, next), second))
+}
+
+func TestPrune_DeletesNothingIfTheOldestRemainingBackupIsDamaged(t *testing.T) {
+	for name, test := range map[string]struct {
+		damage func(directory string, file *ShardFile) error
+		// isOnlyInContent damage leaves the names and sizes.
+		isOnlyInContent bool
+	}{
+		"absent_snapshot": {damage: func(directory string, file *ShardFile) error { return os.Remove(filepath.Join(directory, file.Name)) }},
+		"short_snapshot": {damage: func(directory string, file *ShardFile) error {
+			return os.Truncate(filepath.Join(directory, file.Name), 3)
+		}},
+		"absent_segment": {damage: func(directory string, _ *ShardFile) error {
+			return os.Remove(filepath.Join(directory, getSegmentName(7)))
+		}},
+		"snapshot_of_lost_log": {damage: func(_ string, file *ShardFile) error {
+			file.Index--
+			return nil
+		}},
+		"changed_snapshot": {isOnlyInContent: true, damage: func(directory string, file *ShardFile) error {
+			return os.WriteFile(filepath.Join(directory, file.Name), []byte("SNAPSHOT"), 0o600)
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, opened := t.Context(), newTestArchive(t, 12)
+			first, second, third := newManifest(3, opened.createSnapshot(2)), newManifest(8, opened.createSnapshot(6)), newManifest(12, opened.createSnapshot(11))
+			require.NoError(t, test.damage(opened.location, &second.Shards[0]))
+			require.NoError(t, opened.CreateManifest(ctx, first, nil))
+			require.NoError(t, opened.CreateManifest(ctx, second, first))
+			require.ErrorIs(t, opened.VerifyPart(ctx, second, 0, 1, func(uint32) {}), ErrDamaged)
+			requireRefusal := func() {
+				result, err := opened.Prune(ctx, second.CutTime)
+				require.ErrorIs(t, err, ErrDamaged)
+				require.Zero(t, result)
+				require.NoError(t, opened.CheckManifest(ctx, first))
+				require.NoError(t, opened.VerifyPart(ctx, first, 0, 1, func(uint32) {}))
+			}
+			requireRefusal()
+			if require.NoError(t, opened.CreateManifest(ctx, third, second)); !test.isOnlyInContent {
+				requireRefusal()
+			}
+			result, err := opened.Prune(ctx, third.CutTime)
+			require.NoError(t, err)
+			require.Equal(t, 2, result.BackupCount)
+			require.NoError(t, opened.VerifyPart(ctx, third, 0, 1, func(uint32) {}))
+		})
+	}
 }

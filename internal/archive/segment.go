@@ -14,6 +14,7 @@ import (
 	"github.com/klauspost/compress/zstd"
 
 	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/storage/objectstore"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -92,15 +93,26 @@ func (a *Archive) CreateSegment(ctx context.Context, sequence uint64, data []byt
 	return a.createObject(ctx, getSegmentName(sequence), data)
 }
 
-// FindLastSegment returns the highest sequence number, and at least minSequence.
-func (a *Archive) FindLastSegment(ctx context.Context, minSequence uint64) (uint64, error) {
-	objects, err := a.store.List(ctx, segmentPrefix, getSegmentName(minSequence))
+// listSegments returns the ascending numbers of the segments from first to last, or with a last of 0 to the end.
+func (a *Archive) listSegments(ctx context.Context, first, last uint64) (sequences []uint64, _ error) {
+	// The suffix skips the temporary files of the previous segment.
+	names := objectstore.NameRange{StartAfter: getSegmentName(max(first, 1)-1) + "~"}
+	if last != 0 {
+		names.EndBefore = getSegmentName(last) + "."
+	}
+	objects, err := a.store.List(ctx, segmentPrefix, names)
 	for _, object := range objects {
 		if match := segmentObjectPattern.FindStringSubmatch(object.Name); match != nil && match[0] == object.Name {
-			minSequence = max(minSequence, parseSequence(match[1]))
+			sequences = append(sequences, parseSequence(match[1]))
 		}
 	}
-	return minSequence, err
+	return sequences, err
+}
+
+// FindLastSegment returns the highest sequence number, and at least minSequence.
+func (a *Archive) FindLastSegment(ctx context.Context, minSequence uint64) (uint64, error) {
+	sequences, err := a.listSegments(ctx, minSequence+1, 0)
+	return slices.Max(append(sequences, minSequence)), err
 }
 
 // readHeader also returns the offset of the first block.
@@ -182,9 +194,8 @@ func (a *Archive) readBlocks(ctx context.Context, archiveID, sequence uint64, sh
 }
 
 // VerifySegment checks the stored bytes of a segment.
-func (a *Archive) VerifySegment(ctx context.Context, archiveID, sequence uint64) error {
-	_, err := a.readBlocks(ctx, archiveID, sequence, nil, func([]byte) error { return nil })
-	return err
+func (a *Archive) VerifySegment(ctx context.Context, archiveID, sequence uint64) (*nodev1.SegmentHeader, error) {
+	return a.readBlocks(ctx, archiveID, sequence, nil, func([]byte) error { return nil })
 }
 
 // ReadSegment reads a segment of the archive that has manifest. Its body has at least the sorted shardIDs, or with nil all shards.

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/dorellpay/onelog/internal/snapshot"
+	"github.com/dorellpay/onelog/internal/storage/objectstore"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -121,12 +122,13 @@ func (f *ShardFile) describeChunk(chunk *nodev1.SnapshotChunk) {
 
 // RemoveSnapshot deletes a snapshot that no manifest names.
 func (a *Archive) RemoveSnapshot(ctx context.Context, file ShardFile) error {
-	return a.store.Remove(ctx, file.GetName())
+	_, err := a.store.Remove(ctx, file.GetName())
+	return err
 }
 
 // ListSnapshots returns, by shard ID, the name of the newest description. Each shard's snapshot has the size in sizes.
 func (a *Archive) ListSnapshots(ctx context.Context) (names map[uint32]string, sizes map[string]uint64, _ error) {
-	objects, err := a.store.List(ctx, "shard-", "")
+	objects, err := a.store.List(ctx, "shard-", objectstore.NameRange{})
 	names, sizes = make(map[uint32]string), make(map[string]uint64)
 	for _, object := range objects {
 		match := snapshotObjectPattern.FindStringSubmatch(object.Name)

@@ -6,8 +6,11 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // runConcurrently calls task for 0 to count-1, at most limit at a time, and stops at the first error.
@@ -29,8 +32,28 @@ func getRequestLimit() int { return max(runtime.GOMAXPROCS(0), prefetchCount) }
 // VerifyPart checks the stored bytes of one of partCount parts of a restore point, which together are all that it needs.
 // It needs no private key. onShard is called concurrently, after each snapshot.
 func (a *Archive) VerifyPart(ctx context.Context, point *Manifest, partIndex, partCount int, onShard func(shardID uint32)) error {
-	if point.LastSegment != 0 {
-		if _, err := a.ReadPositions(ctx, point); err != nil {
+	return a.verifyPart(ctx, point, partIndex, partCount, onShard, func(*nodev1.SegmentHeader) {})
+}
+
+// VerifySpan is VerifyPart for all restore points of span, and sets their times. It also checks the label, which a writer needs.
+func (a *Archive) VerifySpan(ctx context.Context, span *Span, onShard func(shardID uint32)) error {
+	first := span.First
+	times := make([]time.Time, span.Last.LastSegment-first.LastSegment+1)
+	times[0] = first.CutTime
+	err := a.verifyPart(ctx, span.Last, 0, 1, onShard, func(header *nodev1.SegmentHeader) {
+		if header.PointSequence == header.Sequence && header.Sequence > first.LastSegment {
+			times[header.Sequence-first.LastSegment] = first.AdvancePoint(header).CutTime
+		}
+	})
+	if span.PointTimes = slices.DeleteFunc(times, time.Time.IsZero); err == nil && first.ArchiveID != 0 {
+		return a.checkLabel(ctx, first.ArchiveID)
+	}
+	return err
+}
+
+func (a *Archive) verifyPart(ctx context.Context, point *Manifest, partIndex, partCount int, onShard func(uint32), onSegment func(*nodev1.SegmentHeader)) error {
+	if partIndex == 0 {
+		if err := a.CheckPoint(ctx, point); err != nil {
 			return err
 		}
 	}
@@ -39,7 +62,11 @@ func (a *Archive) VerifyPart(ctx context.Context, point *Manifest, partIndex, pa
 	return runConcurrently(ctx, (objectCount+partCount-1-partIndex)/partCount, getRequestLimit(), func(ctx context.Context, offset int) error {
 		index := partIndex + offset*partCount
 		if index >= len(point.Shards) {
-			return a.VerifySegment(ctx, point.ArchiveID, firstSegment+uint64(index-len(point.Shards)))
+			header, err := a.VerifySegment(ctx, point.ArchiveID, firstSegment+uint64(index-len(point.Shards)))
+			if err == nil {
+				onSegment(header)
+			}
+			return err
 		}
 		err := a.VerifySnapshot(ctx, point.Shards[index])
 		if err == nil {

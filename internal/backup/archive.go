@@ -9,15 +9,19 @@ import (
 	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/logreader"
 )
 
 const (
 	// restartDelay separates the failure of an archiver from the next one.
 	restartDelay = time.Second
-	// A standby looks for the next segment each standbyInterval, and takes over after takeoverDelay without one.
+	// A standby looks for the next segment each standbyInterval, and takes over after takeoverDelay without progress.
 	standbyInterval, takeoverDelay = 250 * time.Millisecond, 2500 * time.Millisecond
 	// pruneInterval separates two prunes, unless a backup is completed earlier.
 	pruneInterval = time.Hour
+	// topologyInterval separates two reads of the topology.
+	topologyInterval = time.Second
 )
 
 // ArchiveOptions describes the schedule of RunArchive.
@@ -34,49 +38,95 @@ type ArchiveOptions struct {
 // RunArchive extends the archive in directory until ctx ends, and then returns nil. It fails only at its start.
 // While another process extends that archive, it stands by.
 func RunArchive(ctx context.Context, client *cluster.Client, directory Directory, options ArchiveOptions) error {
-	logger := directory.getLogger()
-	for isStart := true; ctx.Err() == nil; isStart = false {
-		a := &archiver{client: client, directory: directory, copyOptions: CopyOptions{OnProgress: options.OnProgress}, schedule: &options}
-		err := a.loadState(ctx)
-		if err == nil && isStart {
-			err = cluster.Retry(ctx, func() error { return a.archive.CheckExclusiveCreation(ctx) })
-		}
-		if err != nil && isStart && ctx.Err() == nil {
-			return err
-		}
+	opened, err := directory.Open()
+	if err != nil {
+		return err
+	}
+	newArchiver := func() *archiver {
+		return &archiver{client: client, directory: directory, archive: opened, copyOptions: CopyOptions{OnProgress: options.OnProgress}, schedule: &options}
+	}
+	a, logger := newArchiver(), directory.getLogger()
+	if err = a.loadState(ctx, opened.CreateLabel); err == nil {
+		err = opened.CheckExclusiveCreation(ctx)
+	}
+	if err != nil && ctx.Err() == nil {
+		return err
+	}
+	for ctx.Err() == nil {
 		if err == nil {
 			logger.Info("archiving", "destination", directory.Path, "has_backup", a.manifest != nil)
 			err = a.run(ctx)
 		}
+		next := newArchiver()
 		if errors.Is(err, archive.ErrConflict) {
 			logger.Warn("another process writes to the destination, so this one stands by")
-			err = a.waitForTakeover(ctx)
-		}
-		if err != nil && ctx.Err() == nil {
+			err = next.waitForTakeover(ctx)
+		} else if ctx.Err() == nil {
 			logger.Error("archiving has failed, and starts again", "error", err.Error())
-			_ = clock.Sleep(ctx, restartDelay)
+			if err = clock.Sleep(ctx, restartDelay); err == nil {
+				// An empty location is now one whose volume is not mounted, or whose objects were deleted.
+				err = next.loadState(ctx, opened.ReadLabel)
+			}
 		}
+		a = next
 	}
 	return nil
 }
 
-// waitForTakeover follows the segments of another process until they end.
+// waitForTakeover follows the segments of another process, and returns with the state from which to continue them.
+//
+// Only a segment that ends at a cut is progress. That is a restore point, unless a backup is running. While others
+// arrive, it takes over only if it can take a cut itself, so two processes do not alternate while a shard has no leader.
 func (a *archiver) waitForTakeover(ctx context.Context) error {
-	for endTime := time.Now().Add(takeoverDelay); time.Now().Before(endTime); {
+	if err := a.loadState(ctx, a.archive.ReadLabel); err != nil || a.header == nil {
+		return err
+	}
+	for cutTime, segmentTime := time.Now(), time.Now(); time.Since(segmentTime) < takeoverDelay; {
 		header, err := a.archive.ReadHeader(ctx, a.label.ArchiveID, a.header.Sequence+1)
-		if errors.Is(err, os.ErrNotExist) {
-			err = clock.Sleep(ctx, standbyInterval)
-		} else if err == nil {
-			a.header, endTime = header, time.Now().Add(takeoverDelay)
-			if header.PointSequence != 0 && a.schedule.OnPoint != nil {
-				a.schedule.OnPoint(time.UnixMilli(int64(header.PointTimeMs)).UTC())
+		if err == nil {
+			a.header, segmentTime = header, time.Now()
+			if header.EndsAtCut || header.PointSequence == header.Sequence {
+				cutTime = segmentTime
 			}
+			if header.PointSequence == header.Sequence {
+				a.schedule.reportPoint(time.UnixMilli(int64(header.PointTimeMs)).UTC())
+			}
+			continue
+		} else if !errors.Is(err, os.ErrNotExist) {
+			return err
 		}
-		if err != nil {
+		if time.Since(cutTime) >= takeoverDelay && time.Since(segmentTime) < takeoverDelay {
+			if logreader.TakeOwnCut(ctx, a.client) != nil {
+				break
+			}
+			cutTime = time.Now()
+		}
+		if err := clock.Sleep(ctx, standbyInterval); err != nil {
 			return err
 		}
 	}
-	return nil
+	// The first audit would delay the report of each point by the listing of the whole log.
+	a.isAudited = true
+	if err := a.archive.CheckNewestManifest(ctx, a.manifest); !errors.Is(err, archive.ErrConflict) {
+		return err
+	}
+	return a.loadState(ctx, a.archive.ReadLabel)
+}
+
+func (o *ArchiveOptions) reportPoint(pointTime time.Time) {
+	if o != nil && o.OnPoint != nil {
+		o.OnPoint(pointTime)
+	}
+}
+
+// refreshTopology keeps the replica count of the restore points current.
+func (a *archiver) refreshTopology(ctx context.Context) error {
+	for {
+		a.client.RefreshTopology(ctx, keyspace.MetadataShard)
+		if err := clock.Sleep(ctx, topologyInterval); err != nil {
+			return err
+		}
+	}
 }
 
 func (a *archiver) prunePeriodically(ctx context.Context) error {
@@ -103,5 +153,8 @@ func (a *archiver) pruneObjects(ctx context.Context, keepTime time.Time) {
 		a.directory.getLogger().Warn("cannot delete the objects that are no longer needed", "error", err.Error())
 	} else if result.BackupCount > 0 {
 		a.directory.getLogger().Info("pruned", "backup_count", result.BackupCount, "first_restore_point", archive.FormatTime(result.FirstPointTime))
+	}
+	if result.DeleteMarkerCount > 0 && result.BackupCount > 0 {
+		a.directory.getLogger().Warn(archive.DeleteMarkerNotice, "delete_marker_count", result.DeleteMarkerCount)
 	}
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -17,9 +18,6 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// minSegmentTimeout ends a request that hangs, while the data at risk is still within its bound. It doubles for a slow link.
-const minSegmentTimeout = 2 * time.Second
-
 // errComplete ends the run of a backup.
 var errComplete = errors.New("the backup is complete")
 
@@ -27,11 +25,14 @@ var errComplete = errors.New("the backup is complete")
 //
 // followLog groups the committed entries into segments, and storeSegments stores those in order. Beside them,
 // repairSnapshots copies each shard whose snapshot the log does not continue: all at first, and later one whose log
-// was lost. refreshSnapshots replaces old snapshots, so that a restore replays a bounded log.
+// was lost. refreshSnapshots replaces old snapshots, so that a restore replays a bounded log. auditPeriodically finds
+// the objects that the storage has lost, and hands their shards to repairSnapshots.
 //
 // Invariants, beside those of package archive:
-//   - header is durable, and the nodes are asked to retain all entries after it. So a restart loses no entry that the
-//     retention budget covers, and keeps no state of its own.
+//   - The nodes are asked to retain all entries after the last segment that the storage has confirmed. So a restart loses
+//     no entry that the retention budget covers, and keeps no state of its own.
+//   - A restore point is reported, and a manifest created, only after that confirmation. At most two segments lack it.
+//   - No point is reported before an audit, and none is stored or reported for a manifest that an audit has found damaged.
 //   - A snapshot begins after header, at or beyond its index, and has the next segment as its FirstSegment.
 //   - A segment is a restore point only if it ends exactly at a cut, and continues every snapshot of the newest manifest.
 //   - The times of a manifest's restore points do not decrease. If cluster time does, the next cut gets a new manifest.
@@ -45,6 +46,8 @@ type archiver struct {
 	archive *archive.Archive
 	label   *archive.Label
 	reader  *logreader.Reader
+	// writerID is random.
+	writerID uint64
 	// needsRepair, needsRefresh and needsPrune wake the jobs.
 	needsRepair, needsRefresh, needsPrune chan struct{}
 	// isRefused is set once a node has refused to write, so that the notice appears once.
@@ -58,62 +61,74 @@ type archiver struct {
 	files []archive.ShardFile
 	// isRepairing delays a manifest until all progress has been reported.
 	isRepairing bool
+	// isAudited is set after the first audit, and damagedManifest is the last one in which an audit has found damage.
+	isAudited       bool
+	damagedManifest *archive.Manifest
+	// lostSegment is the last segment, if that has no valid header. header is then nil.
+	lostSegment uint64
 }
 
-// loadState labels an empty destination.
-func (a *archiver) loadState(ctx context.Context) (err error) {
-	if a.archive, err = a.directory.Open(); err != nil {
+// loadState gets the label from openLabel.
+func (a *archiver) loadState(ctx context.Context, openLabel func(ctx context.Context, clusterID uint64) (*archive.Label, error)) (err error) {
+	topology := a.client.GetTopology()
+	a.files, a.header, a.manifest, a.lostSegment = make([]archive.ShardFile, len(topology.Shards)-1), nil, nil, 0
+	if a.label, err = openLabel(ctx, topology.ClusterId); err != nil {
 		return err
 	}
-	topology := a.client.GetTopology()
-	a.files = make([]archive.ShardFile, len(topology.Shards)-1)
-	return cluster.Retry(ctx, func() (err error) {
-		if a.label, err = a.archive.CreateLabel(ctx, topology.ClusterId); err != nil {
-			return err
-		}
-		names, err := a.archive.ListManifests(ctx)
-		if err != nil {
-			return err
-		}
-		var end archive.LogEnd
-		if len(names) == 0 {
-			end.LastSegment, err = a.archive.FindLastSegment(ctx, 0)
-		} else if a.manifest, err = a.archive.ReadManifest(ctx, names[len(names)-1]); err == nil {
-			copy(a.files, a.manifest.Shards)
-			end, err = a.archive.FindLogEnd(ctx, a.manifest)
-		}
-		if err == nil && end.Damage != nil {
-			a.directory.getLogger().Error("the archive may have lost its last restore points, and continues after the remaining ones", "error", end.Damage.Error())
-		}
-		if err == nil && end.LastSegment > 0 {
-			a.header, err = a.archive.ReadHeader(ctx, a.label.ArchiveID, end.LastSegment)
-		}
+	names, err := a.archive.ListManifests(ctx)
+	if err != nil {
 		return err
-	})
+	}
+	var end archive.LogEnd
+	if len(names) == 0 {
+		end.LastSegment, err = a.archive.FindLastSegment(ctx, 0)
+	} else if a.manifest, err = a.archive.ReadManifest(ctx, names[len(names)-1]); err == nil {
+		copy(a.files, a.manifest.Shards)
+		end, err = a.archive.FindLogEnd(ctx, a.manifest)
+	}
+	if err != nil || end.LastSegment == 0 {
+		return err
+	}
+	header, err := a.archive.ReadHeader(ctx, a.label.ArchiveID, end.LastSegment)
+	if err == nil {
+		a.header = header
+	} else if errors.Is(err, archive.ErrDamaged) {
+		a.lostSegment, end.Damage, err = end.LastSegment, err, nil
+	}
+	if end.Damage != nil {
+		a.directory.getLogger().Error("the archive may have lost its last restore points, and continues after the remaining ones", "error", end.Damage.Error())
+	}
+	return err
 }
 
 // run returns an error, which is errComplete after a backup.
 func (a *archiver) run(ctx context.Context) error {
 	a.needsRepair, a.needsRefresh, a.needsPrune = make(chan struct{}, 1), make(chan struct{}, 1), make(chan struct{}, 1)
-	if a.header == nil {
+	if a.writerID = rand.Uint64(); a.header == nil {
 		if err := a.beginLog(ctx); err != nil {
 			return err
 		}
 	}
-	a.reportPoint()
-	a.reader = logreader.Open(ctx, a.client, logreader.Options{ReaderID: a.label.ArchiveID, Positions: listPositions(a.header.Ranges)})
-	builder, segments := newSegmentBuilder(a.header), make(chan sealedSegment, 1)
+	a.reader = logreader.Open(ctx, a.client, logreader.Options{
+		ReaderID: a.label.ArchiveID, Positions: listPositions(a.header.Ranges), NeedsWholeTransactions: true, TakesOwnCuts: true,
+	})
+	builder, storedHeader := newSegmentBuilder(a.header), a.header
 	a.isRepairing = true
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() error { return a.followLog(groupCtx, builder, segments) })
-	group.Go(func() error { return a.storeSegments(groupCtx, segments) })
+	group.Go(func() error { return a.followLog(groupCtx, builder) })
+	group.Go(func() error { return a.storeSegments(groupCtx, group, builder) })
+	group.Go(func() error { return a.refreshTopology(groupCtx) })
 	group.Go(func() error {
+		if err := a.runFirstAudit(groupCtx, storedHeader); err != nil {
+			return err
+		}
 		if err := a.loadSnapshots(groupCtx); err != nil {
 			return err
 		}
 		if a.schedule != nil {
 			group.Go(func() error { return a.refreshSnapshots(groupCtx) })
 			group.Go(func() error { return a.prunePeriodically(groupCtx) })
+			group.Go(func() error { return a.auditPeriodically(groupCtx) })
 		}
 		return a.repairSnapshots(groupCtx)
 	})
@@ -125,110 +140,145 @@ func (a *archiver) run(ctx context.Context) error {
 	return err
 }
 
-// beginLog stores an empty first segment at a cut.
+// beginLog stores an empty segment at a cut, with which each shard begins a new range.
 func (a *archiver) beginLog(ctx context.Context) error {
+	header := &nodev1.SegmentHeader{ArchiveId: a.label.ArchiveID, Sequence: a.lostSegment + 1}
+	if a.lostSegment != 0 {
+		// The search for the restore points before the loss needs the newest of them in each later header.
+		previous, err := a.archive.FindHeaderBefore(ctx, a.label.ArchiveID, a.lostSegment)
+		if err != nil {
+			return err
+		}
+		copyPoint(header, previous)
+	}
 	cut, err := logreader.TakeCut(ctx, a.client)
 	if err != nil {
 		return adviseSurvivors(ctx, a.client, err)
 	}
-	header := &nodev1.SegmentHeader{ArchiveId: a.label.ArchiveID, Sequence: 1}
 	for _, position := range cut.Positions[1:] {
 		header.Ranges = append(header.Ranges, newLogRange(position, header.Sequence))
 	}
 	a.header = header
-	return a.createSegment(ctx, archive.Segment{Header: header, Body: &nodev1.SegmentBody{}})
+	if err := a.createSegment(ctx, archive.Segment{Header: header, Body: &nodev1.SegmentBody{}}); err != nil {
+		return err
+	}
+	return a.archive.ConfirmSegments(ctx, a.manifest, header)
+}
+
+// copyPoint accepts a nil source.
+func copyPoint(target, source *nodev1.SegmentHeader) {
+	target.PointSequence, target.PointTimeMs, target.PointReplicaCount = source.GetPointSequence(), source.GetPointTimeMs(), source.GetPointReplicaCount()
 }
 
 func (a *archiver) createSegment(ctx context.Context, segment archive.Segment) error {
+	segment.Header.WriterId = a.writerID
 	data, err := a.archive.EncodeSegment(ctx, segment)
 	if err != nil {
 		return err
 	}
-	err = retryStoreCall(ctx, func(ctx context.Context) error { return a.archive.CreateSegment(ctx, segment.Header.Sequence, data) })
-	if err != nil {
-		return err
-	}
-	return retryStoreCall(ctx, func(ctx context.Context) error {
-		return a.archive.WriteEndMarker(ctx, a.label.ArchiveID, segment.Header.Sequence)
-	})
-}
-
-// retryStoreCall bounds each attempt by a timeout that begins at minSegmentTimeout.
-func retryStoreCall(ctx context.Context, call func(context.Context) error) error {
-	timeout := minSegmentTimeout
-	return cluster.Retry(ctx, func() error {
-		attemptCtx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		err := call(attemptCtx)
-		if attemptCtx.Err() != nil {
-			timeout *= 2
-		}
-		return err
-	})
+	return a.archive.CreateSegment(ctx, segment.Header.Sequence, data)
 }
 
 // isReachedBy reports whether the entries up to header bring every file to the positions of header.
 func isReachedBy(files []archive.ShardFile, header *nodev1.SegmentHeader) bool {
 	for index, file := range files {
-		if !file.IsContinuedBy(header.Ranges[index]) || file.Index > header.Ranges[index].LastIndex {
+		if !file.IsReachedBy(header.Ranges[index]) {
 			return false
 		}
 	}
 	return true
 }
 
-func (a *archiver) storeSegments(ctx context.Context, segments <-chan sealedSegment) error {
-	for {
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case segment := <-segments:
-			if err := a.storeSegment(ctx, segment); err != nil {
+// storeSegments confirms each segment in group, while it creates the next.
+func (a *archiver) storeSegments(ctx context.Context, group *errgroup.Group, builder *segmentBuilder) error {
+	isConfirmed := make(chan struct{}, 1)
+	for wakeup.Signal(isConfirmed); ; {
+		segment, err := builder.takeSegment(ctx)
+		if err != nil {
+			return err
+		}
+		previous, header, manifest := a.header, segment.Header, a.manifest
+		isPoint := a.markPoint(segment)
+		if err := a.createSegment(ctx, segment.Segment); err != nil {
+			return err
+		}
+		if err := waitForSignal(ctx, isConfirmed); err != nil {
+			return err
+		}
+		confirmSegment := func() error {
+			if err := a.archive.ConfirmSegments(ctx, manifest, previous, header); err != nil {
 				return err
 			}
+			a.reader.ReleaseEntries(listPositions(header.Ranges))
+			a.reportPoint(manifest, header)
+			wakeup.Signal(isConfirmed)
+			return nil
+		}
+		if files := a.advanceHeader(header, isPoint); files == nil {
+			group.Go(confirmSegment)
+		} else if err := confirmSegment(); err != nil {
+			return err
+		} else if err := a.createManifest(ctx, files, segment.cutTime); err != nil {
+			return err
 		}
 	}
 }
 
-func (a *archiver) storeSegment(ctx context.Context, segment sealedSegment) error {
-	header, previousTime := segment.Header, a.getPointTime()
-	header.PointSequence, header.PointTimeMs = a.header.PointSequence, a.header.PointTimeMs
-	isContinued := a.manifest != nil && isReachedBy(a.manifest.Shards, header)
-	isPoint := !segment.cutTime.IsZero() && isContinued && !segment.cutTime.Before(previousTime)
+func waitForSignal(ctx context.Context, signal <-chan struct{}) error {
+	select {
+	case <-signal:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+// continuesManifest reports whether the stored log up to header continues the newest manifest.
+func (a *archiver) continuesManifest(header *nodev1.SegmentHeader) bool {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.manifest != nil && a.manifest != a.damagedManifest && isReachedBy(a.manifest.Shards, header)
+}
+
+// markPoint notes the newest restore point in the header of segment, and reports whether that is its own.
+func (a *archiver) markPoint(segment sealedSegment) (isPoint bool) {
+	header := segment.Header
+	copyPoint(header, a.header)
+	isPoint = header.EndsAtCut && a.continuesManifest(header) && !segment.cutTime.Before(a.manifest.AdvancePoint(a.header).CutTime)
 	if isPoint {
 		header.PointSequence, header.PointTimeMs = header.Sequence, uint64(segment.cutTime.UnixMilli())
+		header.PointReplicaCount = a.client.GetTopology().ReplicaCount
 	}
-	if err := a.createSegment(ctx, segment.Segment); err != nil {
-		return err
-	}
-	a.reader.ReleaseEntries(listPositions(header.Ranges))
+	return isPoint
+}
 
+// advanceHeader wakes the jobs after a segment, and returns the snapshots of the manifest that is due at its end, or nil.
+func (a *archiver) advanceHeader(header *nodev1.SegmentHeader, isPoint bool) []archive.ShardFile {
 	a.mutex.Lock()
+	defer a.mutex.Unlock()
 	a.header = header
-	files, isRepairing := slices.Clone(a.files), a.isRepairing
-	hasBrokenShards, hasOldShards := len(a.listBrokenShards()) > 0, len(a.listOldShards()) > 0
-	a.mutex.Unlock()
-	if hasBrokenShards {
+	hasOldShards := len(a.listOldShards()) > 0
+	if len(a.listBrokenShards()) > 0 {
 		wakeup.Signal(a.needsRepair)
 	} else if hasOldShards {
 		wakeup.Signal(a.needsRefresh)
 	}
-	isRefreshed := a.manifest != nil && !hasOldShards && !slices.Equal(files, a.manifest.Shards)
-	if !segment.cutTime.IsZero() && (!isPoint || isRefreshed) && !isRepairing && isReachedBy(files, header) {
-		if err := a.createManifest(ctx, files, segment.cutTime, a.manifest != nil && !isContinued); err != nil {
-			return err
-		}
+	isRefreshed := a.manifest != nil && !hasOldShards && !slices.Equal(a.files, a.manifest.Shards)
+	if header.EndsAtCut && (!isPoint || isRefreshed) && !a.isRepairing && isReachedBy(a.files, header) {
+		return slices.Clone(a.files)
 	}
-	a.reportPoint()
 	return nil
 }
 
-func (a *archiver) createManifest(ctx context.Context, files []archive.ShardFile, cutTime time.Time, followsGap bool) error {
-	manifest := newManifest(a.client.GetTopology())
+func (a *archiver) createManifest(ctx context.Context, files []archive.ShardFile, cutTime time.Time) error {
+	manifest, followsGap := newManifest(a.client.GetTopology()), a.manifest != nil && !a.continuesManifest(a.header)
 	manifest.Shards, manifest.EndTime, manifest.CutTime, manifest.HasEndMarker = files, time.Now().UTC(), cutTime, true
 	manifest.ArchiveID, manifest.LastSegment, manifest.FollowsGap = a.label.ArchiveID, a.header.Sequence, followsGap
 	manifest.StartTime = slices.MinFunc(files, func(a, b archive.ShardFile) int { return a.StartTime.Compare(b.StartTime) }).StartTime
-	if err := cluster.Retry(ctx, func() error { return a.archive.CreateManifest(ctx, manifest, a.manifest) }); err != nil {
+	if err := a.archive.CreateManifest(ctx, manifest, a.manifest); err != nil {
+		return err
+	}
+	if err := a.archive.ConfirmSegments(ctx, manifest, a.header); err != nil {
 		return err
 	}
 	a.mutex.Lock()
@@ -238,20 +288,17 @@ func (a *archiver) createManifest(ctx context.Context, files []archive.ShardFile
 		return errComplete
 	}
 	a.directory.getLogger().Info("a backup is complete", "restore_point", archive.FormatTime(cutTime), "follows_gap", followsGap)
+	a.reportPoint(manifest, a.header)
 	wakeup.Signal(a.needsPrune)
 	return nil
 }
 
-// getPointTime returns the time of the newest restore point, or the zero value.
-func (a *archiver) getPointTime() time.Time {
-	if a.manifest == nil {
-		return time.Time{}
-	}
-	return a.manifest.AdvancePoint(a.header).CutTime
-}
-
-func (a *archiver) reportPoint() {
-	if a.schedule != nil && a.schedule.OnPoint != nil && a.manifest != nil {
-		a.schedule.OnPoint(a.getPointTime())
+// reportPoint takes a confirmed header, and the manifest that it follows or nil.
+func (a *archiver) reportPoint(manifest *archive.Manifest, header *nodev1.SegmentHeader) {
+	a.mutex.Lock()
+	isValid := manifest != nil && manifest != a.damagedManifest && a.isAudited
+	a.mutex.Unlock()
+	if isValid {
+		a.schedule.reportPoint(manifest.AdvancePoint(header).CutTime)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,6 +14,7 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/logreader"
 	"github.com/dorellpay/onelog/internal/snapshot"
+	"github.com/dorellpay/onelog/internal/wakeup"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -29,17 +31,28 @@ type sealedSegment struct {
 	cutTime time.Time
 }
 
-// segmentBuilder collects the entries of the next segment.
+// segmentBuilder passes the entries from followLog to storeSegments. A segment is sealed only when the storage can
+// take it, at the newest cut that has arrived by then. So slow storage makes larger segments, and no queue of them.
 type segmentBuilder struct {
+	// hasSegment wakes takeSegment, and hasSpace wakes followLog.
+	hasSegment, hasSpace chan struct{}
+
+	mutex sync.Mutex
+	// header has the positions after all entries.
 	header    *nodev1.SegmentHeader
 	entries   map[uint32][]*raftpb.Entry
 	size      int
 	startTime time.Time
+	// cut is the newest one among the entries, or nil. isDue ends a segment without one.
+	cut   *cluster.Cut
+	isDue bool
 }
 
 func newSegmentBuilder(previous *nodev1.SegmentHeader) *segmentBuilder {
-	header := &nodev1.SegmentHeader{ArchiveId: previous.ArchiveId, Sequence: previous.Sequence + 1, Ranges: previous.CloneVT().Ranges}
-	return &segmentBuilder{header: header, entries: make(map[uint32][]*raftpb.Entry), startTime: time.Now()}
+	return &segmentBuilder{
+		hasSegment: make(chan struct{}, 1), hasSpace: make(chan struct{}, 1), entries: make(map[uint32][]*raftpb.Entry), startTime: time.Now(),
+		header: &nodev1.SegmentHeader{ArchiveId: previous.ArchiveId, Sequence: previous.Sequence + 1, Ranges: previous.CloneVT().Ranges},
+	}
 }
 
 func newLogRange(position *nodev1.CutPosition, sequence uint64) *nodev1.LogRange {
@@ -60,15 +73,39 @@ func listPositions(ranges []*nodev1.LogRange) []*nodev1.CutPosition {
 	return positions
 }
 
-func (b *segmentBuilder) addEntries(shards []logreader.ShardEntries) {
-	for _, shard := range shards {
+func computeSize(entries []*raftpb.Entry) (size int) {
+	for _, entry := range entries {
+		size += entryOverhead + len(entry.Data)
+	}
+	return size
+}
+
+func (b *segmentBuilder) addBatch(batch *logreader.Batch) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, shard := range batch.Shards {
 		logRange, last := b.header.Ranges[shard.ShardID-1], shard.Entries[len(shard.Entries)-1]
 		logRange.LastIndex, logRange.LastTerm = last.GetIndex(), last.GetTerm()
 		b.entries[shard.ShardID] = append(b.entries[shard.ShardID], shard.Entries...)
-		for _, entry := range shard.Entries {
-			b.size += entryOverhead + len(entry.Data)
+		b.size += computeSize(shard.Entries)
+	}
+	if b.endsAtCut(batch.Cut) {
+		b.cut = batch.Cut
+	}
+	if b.isDue = batch.Cut != nil || b.size >= archive.SegmentSize || time.Since(b.startTime) >= maxSegmentAge || b.isDue; b.isDue {
+		wakeup.Signal(b.hasSegment)
+	}
+}
+
+// waitUntil returns with the mutex held, unless it fails.
+func (b *segmentBuilder) waitUntil(ctx context.Context, signal <-chan struct{}, condition func() bool) error {
+	for b.mutex.Lock(); !condition(); b.mutex.Lock() {
+		b.mutex.Unlock()
+		if err := waitForSignal(ctx, signal); err != nil {
+			return err
 		}
 	}
+	return nil
 }
 
 // endsAtCut is false for a cut that the reader has returned while it did not follow a shard.
@@ -78,23 +115,60 @@ func (b *segmentBuilder) endsAtCut(cut *cluster.Cut) bool {
 	})
 }
 
-// sealSegment begins the next segment. cut may be nil.
-func (b *segmentBuilder) sealSegment(cut *cluster.Cut) sealedSegment {
-	sealed := sealedSegment{Segment: archive.Segment{Header: b.header, Body: &nodev1.SegmentBody{}}}
-	if b.endsAtCut(cut) {
-		sealed.cutTime, b.header.HasWholeTransactions = time.UnixMilli(int64(cut.ClusterTimeMs)).UTC(), !cut.HasPartialTransactions
+// takeSegment waits until a segment is due. The entries after its cut begin the next one.
+func (b *segmentBuilder) takeSegment(ctx context.Context) (sealedSegment, error) {
+	if err := b.waitUntil(ctx, b.hasSegment, func() bool { return b.isDue }); err != nil {
+		return sealedSegment{}, err
 	}
-	for _, shardID := range slices.Sorted(maps.Keys(b.entries)) {
-		sealed.Body.Shards = append(sealed.Body.Shards, &nodev1.SegmentBody_Shard{
-			ShardId: shardID, HistoryNumber: b.header.Ranges[shardID-1].HistoryNumber, Batch: snapshot.EncodeEntries(b.entries[shardID]),
-		})
+	header, cut, entries := b.header.CloneVT(), b.cut, b.entries
+	b.entries, b.size, b.startTime, b.cut = make(map[uint32][]*raftpb.Entry), 0, time.Now(), nil
+	b.header.Sequence++
+	sealed := sealedSegment{Segment: archive.Segment{Header: header, Body: &nodev1.SegmentBody{}}}
+	if cut != nil {
+		sealed.cutTime, header.EndsAtCut, header.HasWholeTransactions = time.UnixMilli(int64(cut.ClusterTimeMs)).UTC(), true, !cut.HasPartialTransactions
+		for shardID, all := range entries {
+			logRange, position := header.Ranges[shardID-1], cut.Positions[shardID]
+			if count := len(all) - int(logRange.LastIndex-position.Index); count < len(all) {
+				entries[shardID], b.entries[shardID] = all[:count], slices.Clone(all[count:])
+				logRange.LastIndex, logRange.LastTerm, b.size = position.Index, position.Term, b.size+computeSize(all[count:])
+			}
+		}
 	}
-	*b = *newSegmentBuilder(b.header)
-	return sealed
+	b.isDue = b.size >= archive.SegmentSize
+	b.mutex.Unlock()
+	wakeup.Signal(b.hasSpace)
+	for _, shardID := range slices.Sorted(maps.Keys(entries)) {
+		if len(entries[shardID]) > 0 {
+			sealed.Body.Shards = append(sealed.Body.Shards, &nodev1.SegmentBody_Shard{
+				ShardId: shardID, HistoryNumber: header.Ranges[shardID-1].HistoryNumber, Batch: snapshot.EncodeEntries(entries[shardID]),
+			})
+		}
+	}
+	return sealed, nil
 }
 
-// followLog blocks while segments is full, so a slow store costs the nodes' retention and no memory.
-func (a *archiver) followLog(ctx context.Context, builder *segmentBuilder, segments chan<- sealedSegment) error {
+// waitForSpace blocks while a whole segment waits, so a slow store costs the nodes' retention and no memory.
+func (b *segmentBuilder) waitForSpace(ctx context.Context) error {
+	err := b.waitUntil(ctx, b.hasSpace, func() bool { return b.size < archive.SegmentSize })
+	if err == nil {
+		b.mutex.Unlock()
+	}
+	return err
+}
+
+// beginRange discards the entries of a shard. It first waits until a cut that needs them has its segment.
+func (b *segmentBuilder) beginRange(ctx context.Context, position *nodev1.CutPosition) error {
+	if err := b.waitUntil(ctx, b.hasSpace, func() bool { return b.cut == nil }); err != nil {
+		return err
+	}
+	defer b.mutex.Unlock()
+	b.size -= computeSize(b.entries[position.ShardId])
+	delete(b.entries, position.ShardId)
+	b.header.Ranges[position.ShardId-1] = newLogRange(position, b.header.Sequence)
+	return nil
+}
+
+func (a *archiver) followLog(ctx context.Context, builder *segmentBuilder) error {
 	// restart is the cut from which the shards continue that are reported as lost in a row.
 	var restart *cluster.Cut
 	for {
@@ -108,14 +182,9 @@ func (a *archiver) followLog(ctx context.Context, builder *segmentBuilder, segme
 			return err
 		}
 		restart = nil
-		builder.addEntries(batch.Shards)
-		if batch.Cut == nil && builder.size < archive.SegmentSize && time.Since(builder.startTime) < maxSegmentAge {
-			continue
-		}
-		select {
-		case segments <- builder.sealSegment(batch.Cut):
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		builder.addBatch(batch)
+		if err := builder.waitForSpace(ctx); err != nil {
+			return err
 		}
 	}
 }
@@ -128,8 +197,9 @@ func (a *archiver) restartShard(ctx context.Context, builder *segmentBuilder, lo
 			return nil, adviseSurvivors(ctx, a.client, err)
 		}
 	}
-	delete(builder.entries, lost.ShardID)
-	builder.header.Ranges[lost.ShardID-1] = newLogRange(cut.Positions[lost.ShardID], builder.header.Sequence)
+	if err := builder.beginRange(ctx, cut.Positions[lost.ShardID]); err != nil {
+		return nil, err
+	}
 	a.reader.AddShard(cut.Positions[lost.ShardID])
 	return cut, nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/archive"
@@ -44,34 +45,51 @@ func (a *archiver) listOldShards() []uint32 {
 	return slices.DeleteFunc(listDataShards(len(a.files)), func(shardID uint32) bool { return !a.files[shardID-1].StartTime.Before(dueTime) })
 }
 
-// adoptFile keeps the snapshot that has begun later.
-func (a *archiver) adoptFile(shardID uint32, file archive.ShardFile) {
+// adoptFile keeps the snapshot that has begun later. The storage has confirmed it.
+func (a *archiver) adoptFile(file archive.ShardFile) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if file.ShardID == shardID && file.FirstSegment > a.files[shardID-1].FirstSegment && file.FirstSegment <= a.header.Sequence+1 {
-		a.files[shardID-1] = file
+	if a.isNewer(file) {
+		a.files[file.ShardID-1] = file
 	}
 }
 
-// loadSnapshots adopts the snapshots of an interrupted run. It checks only their sizes, since an object appears whole.
+// isNewer also holds against the snapshot that an audit has discarded. The caller holds the mutex.
+func (a *archiver) isNewer(file archive.ShardFile) bool {
+	return file.FirstSegment > a.files[file.ShardID-1].FirstSegment && (a.manifest == nil || file.FirstSegment > a.manifest.Shards[file.ShardID-1].FirstSegment)
+}
+
+// loadSnapshots adopts the snapshots of an interrupted run that fit the log.
 func (a *archiver) loadSnapshots(ctx context.Context) error {
-	return cluster.Retry(ctx, func() error {
-		names, sizes, err := a.archive.ListSnapshots(ctx)
-		if err != nil {
+	names, _, err := a.archive.ListSnapshots(ctx)
+	if err != nil {
+		return err
+	}
+	var files []archive.ShardFile
+	shardIDs := slices.DeleteFunc(listDataShards(len(a.files)), func(shardID uint32) bool { return names[shardID] == "" })
+	getNode := func(uint32) []uint32 { return []uint32{0} }
+	err = cluster.ForEachShard(ctx, shardIDs, getNode, descriptionReadCount, nil, func(ctx context.Context, shardID uint32) error {
+		file, err := a.archive.ReadDescription(ctx, names[shardID])
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if err == nil && file.Name == names[shardID] && file.ShardID == shardID && a.isNewer(file) {
+			files = append(files, file)
+		} else if !errors.Is(err, archive.ErrDamaged) {
 			return err
 		}
-		shardIDs := slices.DeleteFunc(listDataShards(len(a.files)), func(shardID uint32) bool { return names[shardID] == "" })
-		getNode := func(uint32) []uint32 { return []uint32{0} }
-		return cluster.ForEachShard(ctx, shardIDs, getNode, descriptionReadCount, nil, func(ctx context.Context, shardID uint32) error {
-			file, err := a.archive.ReadDescription(ctx, names[shardID])
-			if err == nil && file.Name == names[shardID] && file.SizeBytes == sizes[file.Name] {
-				a.adoptFile(shardID, file)
-			} else if !errors.Is(err, archive.ErrDamaged) {
-				return err
-			}
-			return nil
-		})
+		return nil
 	})
+	if err != nil {
+		return err
+	}
+	extent, _ := a.getLogExtent()
+	damage, err := a.archive.FindDamage(ctx, extent, files)
+	for index, cause := range damage {
+		if cause == nil && files[index].FirstSegment <= extent.LastSegment+1 {
+			a.adoptFile(files[index])
+		}
+	}
+	return err
 }
 
 func (a *archiver) repairSnapshots(ctx context.Context) error {
@@ -160,19 +178,25 @@ func (a *archiver) copySnapshots(ctx context.Context, shardIDs []uint32) error {
 		shardCounts[writers[shardID]]++
 	}
 	getWriter := func(shardID uint32) []uint32 { return []uint32{writers[shardID]} }
+	// A refusal can take seconds, so a node gets no further request after one.
+	var refusedNodes sync.Map
 	return cluster.ForEachShard(ctx, shardIDs, getWriter, cluster.MaxReadsPerNode, onProgress, func(ctx context.Context, shardID uint32) error {
 		file, err := archive.ShardFile{}, errRefused
-		if a.copyOptions.KeepsKey == nil && !a.copyOptions.IsTemporary {
+		if _, hasRefused := refusedNodes.Load(writers[shardID]); !hasRefused && a.copyOptions.KeepsKey == nil && !a.copyOptions.IsTemporary {
 			file, err = a.copyOnNode(ctx, shardID, writers[shardID])
 		}
 		if errors.Is(err, errRefused) {
 			if !a.isRefused.Swap(true) {
 				a.directory.reportRefusal(err)
 			}
+			refusedNodes.Store(writers[shardID], true)
 			file, err = a.copyThroughCommand(ctx, shardID)
 		}
 		if err == nil {
-			a.adoptFile(shardID, file)
+			err = a.archive.ConfirmSnapshot(ctx, a.label.ArchiveID, file)
+		}
+		if err == nil {
+			a.adoptFile(file)
 		}
 		return err
 	})
@@ -224,6 +248,9 @@ func (a *archiver) requestSnapshot(ctx context.Context, shardID uint32, address 
 		func(message *nodev1.ArchiveProgress) { encoded = message.ShardFile })
 	if err == nil {
 		err = json.Unmarshal(encoded, &file)
+	}
+	if err == nil && file.ShardID != shardID {
+		err = fmt.Errorf("the node at %s has written shard %d, expected shard %d", address, file.ShardID, shardID)
 	}
 	// The schedule compares this time with this process's clock.
 	file.StartTime = startTime

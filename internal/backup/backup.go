@@ -37,8 +37,12 @@ type CopyOptions struct {
 
 // CopyAtCut writes an archive up to its first manifest.
 func CopyAtCut(ctx context.Context, client *cluster.Client, directory Directory, options CopyOptions) (*archive.Manifest, error) {
-	a := &archiver{client: client, directory: directory, copyOptions: options}
-	if err := a.loadState(ctx); err != nil {
+	opened, err := directory.Open()
+	if err != nil {
+		return nil, err
+	}
+	a := &archiver{client: client, directory: directory, archive: opened, copyOptions: options}
+	if err := a.loadState(ctx, opened.CreateLabel); err != nil {
 		return nil, err
 	}
 	if a.manifest != nil {
@@ -69,7 +73,7 @@ func CreateWithSubstitutes(ctx context.Context, client *cluster.Client, director
 	if err != nil {
 		return nil, err
 	}
-	if err := destination.CheckEmpty(ctx); err != nil {
+	if err := destination.CreateRoot(ctx); err != nil {
 		return nil, err
 	}
 	topology := client.GetTopology()
@@ -94,7 +98,7 @@ func CreateWithSubstitutes(ctx context.Context, client *cluster.Client, director
 	}
 	err = cluster.ForEachShard(ctx, listDataShards(len(manifest.Shards)), getSender, cluster.MaxReadsPerNode, onProgress, copyShard)
 	if manifest.EndTime = time.Now().UTC(); err == nil {
-		err = cluster.Retry(ctx, func() error { return destination.CreateManifest(ctx, manifest, nil) })
+		err = destination.CreateManifest(ctx, manifest, nil)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("backup in %s is incomplete: %w", directory.Path, err)

@@ -45,7 +45,7 @@ func (p *pointReader) verifyPoint(ctx context.Context, addresses []string, onPro
 		if err != nil {
 			p.directory.reportRefusal(err)
 		}
-		return cluster.Retry(ctx, func() error { return p.archive.VerifyPart(ctx, p.point, 0, 1, counter.addShard) })
+		return p.archive.VerifyPart(ctx, p.point, 0, 1, counter.addShard)
 	}
 	return err
 }
@@ -84,11 +84,7 @@ func (p *pointReader) installShards(ctx context.Context, topology *nodev1.Topolo
 	if p.encodedPoint != nil {
 		return p.installOnNodes(ctx, topology, shardIDs, missing, newShardCounter(len(shardIDs), onProgress))
 	}
-	var source *archive.Source
-	err := cluster.Retry(ctx, func() (err error) {
-		source, err = p.archive.Replay(ctx, p.point, p.point.ListParents(shardIDs, uint32(shardCount)), NewReplayOptions(""))
-		return err
-	})
+	source, err := p.archive.Replay(ctx, p.point, p.point.ListParents(shardIDs, uint32(shardCount)), NewReplayOptions(""))
 	if err != nil {
 		return err
 	}

@@ -38,9 +38,9 @@ func Verify(ctx context.Context, directory Directory, onProgress cluster.Progres
 		return nil, err
 	}
 	spans, err := opened.ListSpans(ctx)
-	for _, span := range spans {
+	for index, span := range spans {
 		point := span.Last
-		if err := opened.VerifyPart(ctx, point, 0, 1, newShardCounter(len(point.Shards), onProgress).addShard); err != nil {
+		if err := opened.VerifySpan(ctx, &spans[index], newShardCounter(len(point.Shards), onProgress).addShard); err != nil {
 			return nil, err
 		}
 		if point.IsEncrypted && !opened.HasIdentities() {

@@ -152,7 +152,7 @@ func (c *Client) callEachNode(ctx context.Context, shardID uint32, call func(add
 			pending = append(pending, listMemberNodes(nodeStatus, shardID)...)
 			err = call(descriptor.ClientAddress)
 			// Only the leader makes progress, or aborts a call.
-			if err == nil || retry.IsPermanent(err) || hasProgress(err) {
+			if err == nil || retry.IsPermanent(err) || retry.HasProgress(err) {
 				return err
 			} else if status.Code(err) == codes.Aborted {
 				return errors.New(status.Convert(err).Message())

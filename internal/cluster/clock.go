@@ -37,7 +37,7 @@ func (c *Client) stepClusterTime(ctx context.Context) error {
 		return fmt.Errorf("%d of %d nodes are running, expected a majority", len(running), len(survey.Topology.Nodes))
 	}
 	if err := checkWallClocks(survey, running); err != nil {
-		if time.Since(startTime) > statusTimeout+minPause {
+		if time.Since(startTime) > statusTimeout+retry.MinPause {
 			return err // The nodes have read their clocks at different times.
 		}
 		return retry.MarkPermanent(err)

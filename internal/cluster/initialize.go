@@ -263,6 +263,10 @@ func loadRestoreTopology(ctx context.Context, connections *Connections, statuses
 	if !slices.EqualFunc(statuses, addresses, hasAddress) || int(topology.ReplicaCount) != options.ReplicaCount {
 		return nil, retry.MarkPermanent(fmt.Errorf("the earlier restore used replica count %d and the nodes %q, in this order", topology.ReplicaCount, addresses))
 	}
+	if len(topology.Shards)-1 != options.ShardCount {
+		return nil, retry.MarkPermanent(fmt.Errorf("the earlier restore used shard count %d, not %d: repeat it with --shards %[1]d, or restore into empty nodes",
+			len(topology.Shards)-1, options.ShardCount))
+	}
 	return topology, nil
 }
 

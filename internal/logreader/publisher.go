@@ -2,32 +2,18 @@ package logreader
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/wakeup"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 const (
-	// cutInterval separates the starts of two attempts, unless a new subscriber has yet to get its first.
-	cutInterval = time.Second
-	// An attempt is followed by a pause of pauseFactor times its holds, so that slow cuts do not slow a cluster further.
-	pauseFactor, minCutPause, maxCutPause = 9, 100 * time.Millisecond, 3 * time.Second
-	// A hold lasts for one round trip to the slowest leader. Its timeout doubles with each failed attempt.
-	minHoldTimeout, maxHoldTimeout = 50 * time.Millisecond, 500 * time.Millisecond
-	// An attempt, during which readers pause, may take this many hold timeouts.
-	attemptTimeoutFactor = 4
-	// A survey's timeout grows by surveyTimeoutStep with each failed attempt, so that a hung node delays the first ones little.
-	surveyTimeoutStep = 250 * time.Millisecond
-	// The first promptRetryCount attempts after a failure do not wait for cutInterval.
-	promptRetryCount  = 3
 	heartbeatInterval = 250 * time.Millisecond
 	// maxEventCount events wait for one subscriber, whose stream then ends.
 	maxEventCount = 64
@@ -41,9 +27,8 @@ type CutPublisher struct {
 	dial         cluster.DialFunc
 	hasJoiners   chan struct{}
 	stopped      chan struct{}
-	// failureCount counts the attempts since the last success. It and holdTimeout outlast the subscribers, which may each wait for only one.
-	failureCount int
-	holdTimeout  time.Duration
+	// series outlasts the subscribers, which may each wait for only one attempt.
+	series cutSeries
 
 	mutex       sync.Mutex
 	subscribers map[chan *nodev1.CutEvent]*subscriber
@@ -59,7 +44,7 @@ type subscriber struct {
 func NewCutPublisher(loadTopology func() *nodev1.Topology, dial cluster.DialFunc) *CutPublisher {
 	return &CutPublisher{
 		loadTopology: loadTopology, dial: dial, hasJoiners: make(chan struct{}, 1), stopped: make(chan struct{}),
-		subscribers: map[chan *nodev1.CutEvent]*subscriber{}, holdTimeout: minHoldTimeout,
+		subscribers: map[chan *nodev1.CutEvent]*subscriber{},
 	}
 }
 
@@ -139,64 +124,5 @@ func (p *CutPublisher) Run(ctx context.Context) {
 func (p *CutPublisher) publishCuts(ctx context.Context, topology *nodev1.Topology) {
 	client := cluster.NewClient(cluster.NewConnections(p.dial), topology)
 	defer client.Close()
-	takeSurvey := func() *cluster.Survey {
-		ctx, cancel := context.WithTimeout(ctx, time.Duration(max(p.failureCount, 1))*surveyTimeoutStep)
-		defer cancel()
-		return client.TakeSurvey(ctx)
-	}
-	survey := takeSurvey()
-	for {
-		hasSubscribers, needsWholeTransactions := p.publishEvent(&nodev1.CutEvent{IsStarting: true})
-		if !hasSubscribers {
-			return
-		}
-		startTime := time.Now()
-		event, err := attemptCut(ctx, client, survey, p.holdTimeout, needsWholeTransactions)
-		p.publishEvent(event)
-		// A longer attempt has waited for a node while the others held nothing.
-		heldDuration := min(time.Since(startTime), 2*p.holdTimeout)
-		switch {
-		case errors.Is(err, cluster.ErrNoLeader):
-			heldDuration = 0
-		case err != nil || needsWholeTransactions && event.HasPartialTransactions:
-			p.holdTimeout = min(2*p.holdTimeout, maxHoldTimeout)
-		default:
-			p.holdTimeout = max(p.holdTimeout/2, minHoldTimeout)
-		}
-		if clock.Sleep(ctx, min(max(pauseFactor*heldDuration, minCutPause), maxCutPause)) != nil {
-			return
-		}
-		nextTime := startTime.Add(cutInterval)
-		if p.failureCount++; err == nil {
-			p.failureCount = 0
-		} else if p.failureCount <= promptRetryCount {
-			nextTime = startTime
-		}
-		select {
-		case <-time.After(time.Until(nextTime)):
-		case <-p.hasJoiners:
-		case <-ctx.Done():
-			return
-		}
-		if err != nil {
-			survey = takeSurvey()
-		}
-	}
-}
-
-func attemptCut(ctx context.Context, client *cluster.Client, survey *cluster.Survey, holdTimeout time.Duration, holdsDecisions bool) (*nodev1.CutEvent, error) {
-	ctx, cancel := context.WithTimeout(ctx, attemptTimeoutFactor*holdTimeout)
-	defer cancel()
-	takeCut := client.TakeCut
-	if holdsDecisions {
-		takeCut = client.TakeSettledCut
-	}
-	cut, err := takeCut(ctx, survey, holdTimeout)
-	if err == nil && cut.ClusterTimeMs == 0 {
-		err = errors.New("no leader knows cluster time")
-	}
-	if err != nil {
-		return &nodev1.CutEvent{Failure: err.Error()}, err
-	}
-	return &nodev1.CutEvent{Positions: cut.Positions[1:], ClusterTimeMs: cut.ClusterTimeMs, HasPartialTransactions: cut.HasPartialTransactions}, nil
+	p.series.takeCuts(ctx, client, p.publishEvent, p.hasJoiners)
 }

@@ -64,6 +64,9 @@ type Options struct {
 	PrefersLeaders bool
 	// NeedsWholeTransactions makes the reader return no cut with HasPartialTransactions.
 	NeedsWholeTransactions bool
+	// TakesOwnCuts makes the reader take cuts itself while no publisher delivers one, as in a partition between the
+	// nodes. It returns those also with HasPartialTransactions, because no decision may reach its parts then.
+	TakesOwnCuts bool
 	// OutageTimeout, unless 0, ends a shard whose replicas have all failed for that long.
 	OutageTimeout time.Duration
 	// OmitsCuts makes a reader that takes and returns no cuts.
@@ -102,8 +105,10 @@ type Reader struct {
 	responses []*response
 	failures  []error
 	cuts      []pendingCut
-	// pauseEndTime is set while an attempt is running.
-	pauseEndTime time.Time
+	// The reader pauses during the attempt of a publisher, and during its own.
+	publishedAttempt, ownAttempt runningAttempt
+	// publishedTime is when the last cut of a publisher arrived, or the reader was opened.
+	publishedTime time.Time
 	// retainedIndexes has, by shard ID, the last entry that the caller does not need again.
 	retainedIndexes map[uint32]uint64
 }
@@ -116,6 +121,7 @@ func Open(ctx context.Context, client *cluster.Client, options Options) *Reader 
 		shards:          map[uint32]*followedShard{}, sources: map[uint32]*source{}, retainedIndexes: map[uint32]uint64{},
 	}
 	r.ctx, r.cancel = context.WithCancel(ctx)
+	r.publishedTime = time.Now()
 	for _, position := range options.Positions {
 		if position != nil {
 			r.AddShard(position)
@@ -124,6 +130,9 @@ func Open(ctx context.Context, client *cluster.Client, options Options) *Reader 
 	r.group.Go(func() { r.refreshTopology(r.ctx) })
 	if !options.OmitsCuts {
 		r.group.Go(func() { r.receiveCuts(r.ctx) })
+	}
+	if options.TakesOwnCuts {
+		r.group.Go(func() { r.takeOwnCuts(r.ctx) })
 	}
 	if options.ReaderID != 0 {
 		r.group.Go(func() { r.renewRetention(r.ctx) })
@@ -188,7 +197,7 @@ func (r *Reader) advance() (*Batch, error) {
 		if cut := r.popReachedCut(); cut != nil {
 			return &Batch{Cut: cut}, nil
 		}
-		isPaused := len(r.cuts) == 0 && time.Now().Before(r.pauseEndTime)
+		isPaused := len(r.cuts) == 0 && (r.publishedAttempt.isRunning() || r.ownAttempt.isRunning())
 		if isPaused || len(r.responses) == 0 {
 			return nil, nil
 		}

@@ -43,6 +43,8 @@ type Dialer struct {
 	Network network.Network
 	// TLS is nil for plaintext.
 	TLS *tls.Config
+	// LoadTLS, unless nil, supplies the configuration of each gRPC handshake. After its failure, TLS applies.
+	LoadTLS func() (*tls.Config, error)
 	// Caller is the node process that dials, and empty for any other caller.
 	Caller Process
 	// Class is that of the requests on a framed stream. Any other than request.ClassClient needs a Caller.
@@ -56,7 +58,7 @@ type Dialer struct {
 func (d Dialer) Dial(address string) (*grpc.ClientConn, error) {
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithContextDialer(d.Network.Dial),
-		grpc.WithTransportCredentials(NewCredentials(d.TLS)),
+		grpc.WithTransportCredentials(reloadingCredentials{NewCredentials(d.TLS), d.LoadTLS}),
 		grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageSize)),
 		grpc.WithStaticStreamWindowSize(streamWindowSize),
 		grpc.WithStaticConnWindowSize(connectionWindowSize),

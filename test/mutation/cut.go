@@ -34,7 +34,7 @@ var cutMutations = []mutation{
 	},
 	{
 		name:         "cut_hold_never_grows",
-		replacements: []replacement{{"internal/logreader/publisher.go", "min(2*p.holdTimeout, maxHoldTimeout)", "minHoldTimeout"}},
+		replacements: []replacement{{"internal/logreader/series.go", "min(2*s.holdTimeout, maxHoldTimeout)", "minHoldTimeout"}},
 		tests:        []testName{{"internal/testkit/sim", "TestBackup_IsAPrefixOfTheHistoryOnASlowNetwork"}},
 	},
 	{

@@ -200,7 +200,7 @@ func requireNoPlaintext(t *testing.T, location string) {
 	store, err := objectstore.Open(nil, location)
 	require.NoError(t, err)
 	for _, prefix := range []string{"shard-", "log/"} {
-		objects, err := store.List(t.Context(), prefix, "")
+		objects, err := store.List(t.Context(), prefix, objectstore.NameRange{})
 		require.NoError(t, err)
 		require.NotEmpty(t, objects)
 		for _, object := range objects {
@@ -233,10 +233,11 @@ func TestExternalBackup_PassesThroughTheCommandAndReportsEachFault(t *testing.T)
 
 	store, err := objectstore.Open(nil, location)
 	require.NoError(t, err)
-	objects, err := store.List(t.Context(), "shard-00002", "")
+	objects, err := store.List(t.Context(), "shard-00002", objectstore.NameRange{})
 	require.NoError(t, err)
 	require.Len(t, objects, 1)
-	require.NoError(t, store.Remove(t.Context(), objects[0].Name))
+	_, err = store.Remove(t.Context(), objects[0].Name)
+	require.NoError(t, err)
 	c.RequireFailure("damaged or incomplete backup: "+location+"/"+objects[0].Name, "backup", "--check", location)
 	t.Setenv("AWS_SECRET_ACCESS_KEY", "wrong")
 	c.RequireFailure("check AWS_ACCESS_KEY_ID", "backup", location+"3")

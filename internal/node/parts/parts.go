@@ -22,11 +22,19 @@ import (
 
 	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/node/transfer"
+	"github.com/dorellpay/onelog/internal/retry"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/objectstore"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
+
+// probeTimeout ends the retries of a call's first requests, so that a node without a route to the storage refuses before its caller gives up.
+const probeTimeout = time.Second
+
+func withProbePolicy(ctx context.Context) context.Context {
+	return retry.WithPolicy(ctx, retry.Policy{Timeout: probeTimeout})
+}
 
 // Store is a node's open store.
 type Store struct {
@@ -90,7 +98,7 @@ func (s *Service) WriteSnapshot(request *nodev1.WriteSnapshotRequest, stream nod
 		if err != nil {
 			return report.sendRefusal(err)
 		}
-		if label, err := destination.ReadLabel(ctx, store.Topology.ClusterId); err != nil {
+		if label, err := destination.ReadLabel(withProbePolicy(ctx), store.Topology.ClusterId); err != nil {
 			return report.sendRefusal(err)
 		} else if label.ArchiveID != request.ArchiveId {
 			return report.sendRefusal(errors.New("it has another archive at that location"))
@@ -152,7 +160,7 @@ func (s *Service) VerifyPart(request *nodev1.VerifyPartRequest, stream nodev1.Ar
 	if request.PartIndex >= request.PartCount {
 		return status.Errorf(codes.InvalidArgument, "part index %d, expected less than the part count %d", request.PartIndex, request.PartCount)
 	}
-	source, point, err := s.openPoint(ctx, request.Location, request.Manifest, archive.Keys{})
+	source, point, err := s.openPoint(withProbePolicy(ctx), request.Location, request.Manifest, archive.Keys{})
 	if err != nil {
 		return report.sendRefusal(err)
 	}

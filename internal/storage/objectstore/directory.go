@@ -9,7 +9,6 @@ import (
 	"io"
 	"os"
 	"path"
-	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,13 +35,20 @@ func (w *fileWriter) Write(data []byte) (int, error) {
 	return size, retry.MarkPermanent(err)
 }
 
+func (d directoryStore) CreateRoot() error {
+	return retry.MarkPermanent(disk.MakeDirectory(d.fs, d.root))
+}
+
 // createFile writes a temporary file, whose name no other process has, and lets publish give it the object's name.
 func (d directoryStore) createFile(name string, write func(io.Writer) error, publish func(temporaryPath, finalPath string) error) error {
 	finalPath := d.fs.PathJoin(d.root, name)
 	directory, temporaryPath := d.fs.PathDir(finalPath), finalPath+"."+rand.Text()[:8]+disk.TemporarySuffix
 	file, err := d.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if errors.Is(err, os.ErrNotExist) {
-		if err = disk.MakeDirectory(d.fs, directory); err == nil {
+		if _, err = d.fs.Stat(d.root); err == nil {
+			err = disk.MakeDirectory(d.fs, directory)
+		}
+		if err == nil {
 			file, err = d.fs.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 		}
 	}
@@ -109,15 +115,14 @@ func (d directoryStore) OpenRange(_ context.Context, name string, offset, size i
 	}{io.NewSectionReader(file, offset, size), file}, nil
 }
 
-func (d directoryStore) List(_ context.Context, prefix, startAfter string) (objects []Object, _ error) {
+func (d directoryStore) List(_ context.Context, prefix string, nameRange NameRange) (objects []Object, _ error) {
 	directory, _ := path.Split(prefix)
 	names, err := d.fs.List(d.fs.PathJoin(d.root, directory))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, retry.MarkPermanent(err)
 	}
-	slices.Sort(names)
 	for _, name := range names {
-		if name = directory + name; !strings.HasPrefix(name, prefix) || name <= startAfter {
+		if name = directory + name; !strings.HasPrefix(name, prefix) || name <= nameRange.StartAfter || nameRange.endsBefore(name) {
 			continue
 		}
 		info, err := d.fs.Stat(d.fs.PathJoin(d.root, name))
@@ -127,12 +132,17 @@ func (d directoryStore) List(_ context.Context, prefix, startAfter string) (obje
 			return nil, retry.MarkPermanent(err)
 		}
 	}
-	return objects, nil
+	return sortObjects(objects), nil
 }
 
-func (d directoryStore) Remove(_ context.Context, name string) error {
-	if err := d.fs.Remove(d.fs.PathJoin(d.root, name)); !errors.Is(err, os.ErrNotExist) {
-		return retry.MarkPermanent(err)
+// Remove is durable, so that a manifest does not return without its objects.
+func (d directoryStore) Remove(_ context.Context, name string) (bool, error) {
+	filePath := d.fs.PathJoin(d.root, name)
+	err := d.fs.Remove(filePath)
+	if err == nil {
+		err = disk.SyncDirectory(d.fs, d.fs.PathDir(filePath))
+	} else if errors.Is(err, os.ErrNotExist) {
+		err = nil
 	}
-	return nil
+	return false, retry.MarkPermanent(err)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"path"
+	"slices"
 	"strings"
 
 	"github.com/dorellpay/onelog/internal/storage/disk"
@@ -20,11 +21,23 @@ type Object struct {
 	SizeBytes int64
 }
 
+func sortObjects(objects []Object) []Object {
+	slices.SortFunc(objects, func(a, b Object) int { return strings.Compare(a.Name, b.Name) })
+	return objects
+}
+
+// NameRange excludes both of its bounds. An empty one does not limit the range.
+type NameRange struct{ StartAfter, EndBefore string }
+
+func (r NameRange) endsBefore(name string) bool { return r.EndBefore != "" && name >= r.EndBefore }
+
 // Store is safe for concurrent use. Names are relative, with slashes.
 //
 // Invariants: an object appears whole or not at all, and is durable once the call that creates it has returned.
-// An error that no retry fixes is marked with retry.MarkPermanent.
+// A store repeats its own requests, for the timeout of the context's retry.Policy. So each of its errors is permanent.
 type Store interface {
+	// CreateRoot creates the location if it is a directory. No other method does, because it may be that of an unmounted volume.
+	CreateRoot() error
 	// Create stores what write produces, unless write fails. It replaces an object with that name.
 	Create(ctx context.Context, name string, write func(io.Writer) error) error
 	// CreateExclusive returns ErrExists instead of replacing an object. Of concurrent calls, one succeeds.
@@ -35,11 +48,11 @@ type Store interface {
 	Open(ctx context.Context, name string) (io.ReadCloser, error)
 	// OpenRange is Open for size bytes at offset, or those of them that the object has. size is positive.
 	OpenRange(ctx context.Context, name string, offset, size int64) (io.ReadCloser, error)
-	// List returns, ordered by name, the objects whose names begin with prefix and exceed startAfter. It does not
+	// List returns, ordered by name, the objects whose names begin with prefix and are within names. It does not
 	// descend below prefix's directory, and may include subdirectories and the temporary files of a failed Create.
-	List(ctx context.Context, prefix, startAfter string) ([]Object, error)
-	// Remove accepts an absent object.
-	Remove(ctx context.Context, name string) error
+	List(ctx context.Context, prefix string, names NameRange) ([]Object, error)
+	// Remove accepts an absent object. keepsVersion is set if a versioned bucket has only added a delete marker.
+	Remove(ctx context.Context, name string) (keepsVersion bool, _ error)
 }
 
 // IsURL reports whether location names a bucket rather than a directory.

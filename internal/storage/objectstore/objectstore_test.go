@@ -3,7 +3,6 @@ package objectstore_test
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -39,7 +38,7 @@ func TestDirectory_HasAnObjectWholeOrNotAtAllAfterAPowerLossAtEveryOperation(t *
 		})
 		store, err := objectstore.Open(device.Mount(), "/root")
 		require.NoError(t, err)
-		isComplete = store.CreateExclusive(t.Context(), "log/1", []byte("data")) == nil
+		isComplete = store.CreateRoot() == nil && store.CreateExclusive(t.Context(), "log/1", []byte("data")) == nil
 		device.SetHook(nil)
 		device.Crash(simdisk.PowerLoss)
 		data, err := disk.ReadBytes(device.Mount(), "/root/log/1")
@@ -47,6 +46,15 @@ func TestDirectory_HasAnObjectWholeOrNotAtAllAfterAPowerLossAtEveryOperation(t *
 			require.Equal(t, "data", string(data), "crash %d: %v", crashNumber, err)
 		}
 	}
+}
+
+func TestDirectory_CreatesNoRootForAnObject(t *testing.T) {
+	root := t.TempDir() + "/unmounted"
+	store, err := objectstore.Open(disk.NewOS(), root)
+	require.NoError(t, err)
+	require.ErrorIs(t, store.CreateExclusive(t.Context(), "log/1", nil), os.ErrNotExist)
+	require.ErrorIs(t, store.Replace(t.Context(), "END", nil), os.ErrNotExist)
+	require.NoDirExists(t, root)
 }
 
 func TestIsWithin(t *testing.T) {
@@ -120,24 +128,26 @@ func TestBucket_ContinuesABrokenResponseAndNeverEndsAnObjectEarly(t *testing.T) 
 	require.NoError(t, err)
 	require.Equal(t, expected[333:533], actual)
 	maxSize.Store(0)
-	_, err = objectstore.ReadObject(t.Context(), store, "name", 1<<20)
-	require.ErrorContains(t, err, "ends at offset 0 of 1000 bytes")
+	_, err = objectstore.ReadObject(retry.WithPolicy(t.Context(), retry.Policy{Timeout: time.Millisecond}), store, "name", 1<<20)
+	require.ErrorContains(t, err, "ends at offset 0")
 	require.NotErrorIs(t, err, io.EOF)
 }
 
-func TestBucket_MarksOnlyRefusalsAsPermanent(t *testing.T) {
+func TestBucket_RepeatsEveryRequestButARefusedOne(t *testing.T) {
 	for _, test := range []struct {
 		code        string
 		statusCode  int
 		isPermanent bool
 	}{{"NoSuchKey", 404, true}, {"NoSuchBucket", 404, true}, {"AccessDenied", 403, true}, {"ConditionalRequestConflict", 409, false}, {"SlowDown", 503, false}} {
+		var requestCount atomic.Int64
 		store := openMockBucket(t, func(w http.ResponseWriter, _ *http.Request) {
-			w.WriteHeader(test.statusCode)
-			fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", test.code)
+			requestCount.Add(1)
+			writeFailure(w, test.statusCode, test.code)
 		})
-		_, err := store.Open(t.Context(), "name")
+		_, err := store.Open(retry.WithPolicy(t.Context(), retry.Policy{Timeout: time.Millisecond}), "name")
 		require.ErrorContains(t, err, "s3://bucket/prefix/name")
-		require.Equal(t, test.isPermanent, retry.IsPermanent(err), test.code)
+		require.Equal(t, test.isPermanent, requestCount.Load() == 1, test.code)
+		require.True(t, retry.IsPermanent(err), test.code)
 		require.Equal(t, test.code == "NoSuchKey", errors.Is(err, os.ErrNotExist), test.code)
 	}
 }

@@ -11,17 +11,15 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/minio/minio-go/v7"
 
 	"github.com/dorellpay/onelog/internal/retry"
 )
 
-// partSize is the memory of one Create. With S3's 10,000 parts, an object has at most 156 GiB.
-const partSize = 16 << 20
-
-// errWriteFailed ends an upload. The client would take an io.ErrUnexpectedEOF of the writer for the end of the object.
-var errWriteFailed = errors.New("the writer of the object has failed")
+// defaultRetryTimeout applies under a context without a retry.Policy.
+const defaultRetryTimeout = time.Minute
 
 type bucketStore struct {
 	client         *minio.Core
@@ -54,28 +52,20 @@ func (b *bucketStore) convertError(operation, name string, err error) error {
 	err = fmt.Errorf("%s %s%s/%s%s: %w", operation, s3Scheme, b.bucket, b.prefix, name, err)
 	isTransient := response.Code == "RequestTimeout" ||
 		slices.Contains([]int{http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests}, response.StatusCode)
-	if response.StatusCode/100 == 4 && !isTransient {
+	if response.StatusCode/100 == 4 && !isTransient || response.StatusCode/100 == 3 || response.StatusCode == http.StatusNotImplemented {
 		return retry.MarkPermanent(err)
 	}
 	return err
 }
 
-func (b *bucketStore) Create(ctx context.Context, name string, write func(io.Writer) error) error {
-	reader, writer := io.Pipe()
-	uploaded := make(chan error, 1)
-	go func() {
-		_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, reader, -1, minio.PutObjectOptions{PartSize: partSize, SendContentMd5: true})
-		err = b.convertError("write", name, err)
-		_ = reader.CloseWithError(err)
-		uploaded <- err
-	}()
-	if err := write(writer); err != nil {
-		_ = writer.CloseWithError(errWriteFailed)
-		return cmp.Or(err, <-uploaded)
-	}
-	_ = writer.Close()
-	return <-uploaded
+// sendRequest is the only retry loop of a bucket. The stallTransport ends an attempt that makes no progress.
+func (b *bucketStore) sendRequest(ctx context.Context, operation, name string, attempt func() error) error {
+	policy := retry.GetPolicy(ctx)
+	policy.Timeout = cmp.Or(policy.Timeout, defaultRetryTimeout)
+	return retry.MarkPermanent(retry.RunWithPolicy(retry.WithPolicy(ctx, policy), func() error { return b.convertError(operation, name, attempt()) }))
 }
+
+func (b *bucketStore) CreateRoot() error { return nil }
 
 func (b *bucketStore) Replace(ctx context.Context, name string, data []byte) error {
 	return b.putObject(ctx, name, data, minio.PutObjectOptions{})
@@ -89,88 +79,130 @@ func (b *bucketStore) CreateExclusive(ctx context.Context, name string, data []b
 
 func (b *bucketStore) putObject(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
 	options.DisableMultipart, options.SendContentMd5 = true, true
-	_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
-	return b.convertError("create", name, err)
+	return b.sendRequest(ctx, "create", name, func() error {
+		_, err := b.client.Client.PutObject(ctx, b.bucket, b.prefix+name, bytes.NewReader(data), int64(len(data)), options)
+		return err
+	})
 }
 
 // objectReader continues a response that breaks with a request for the remainder of the same object.
 type objectReader struct {
-	io.ReadCloser
-	openAt       func(offset int64) (io.ReadCloser, error)
-	offset, size int64
+	ctx   context.Context
+	store *bucketStore
+	name  string
+	// body is nil after a failure.
+	body io.ReadCloser
+	// endOffset is 0 for the end of the object.
+	offset, endOffset int64
 }
 
-func (r *objectReader) Read(data []byte) (int, error) {
-	for attemptCount := 1; r.offset < r.size; attemptCount++ {
-		size, err := r.ReadCloser.Read(data)
-		if r.offset += int64(size); size > 0 || err == nil {
-			return size, nil
-		}
-		if attemptCount == maxAttemptCount {
-			// The cause is not wrapped, because a caller takes io.EOF for the end of the object.
-			return 0, fmt.Errorf("the response ends at offset %d of %d bytes: %s", r.offset, r.size, err.Error())
-		}
-		body, err := r.openAt(r.offset)
-		if err != nil {
-			return 0, err
-		}
-		_ = r.Close()
-		r.ReadCloser = body
+func (r *objectReader) openBody() error {
+	var options minio.GetObjectOptions
+	if r.endOffset > 0 {
+		options.Set("Range", fmt.Sprintf("bytes=%d-%d", r.offset, r.endOffset-1))
+	} else if r.offset > 0 {
+		options.Set("Range", fmt.Sprintf("bytes=%d-", r.offset))
 	}
-	return 0, io.EOF
+	body, _, header, err := r.store.client.GetObject(r.ctx, r.store.bucket, r.store.prefix+r.name, options)
+	if response, _ := errors.AsType[minio.ErrorResponse](err); response.StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		body, err = http.NoBody, nil
+	} else if err == nil && r.offset > 0 && header.Get("Content-Range") == "" {
+		_ = body.Close()
+		return retry.MarkPermanent(errors.New("the server ignores the header Range"))
+	}
+	r.body = body
+	return err
+}
+
+// readBody returns no error with data, and keeps no body that has failed.
+func (r *objectReader) readBody(data []byte) (int, error) {
+	size, err := r.body.Read(data)
+	r.offset += int64(size)
+	if err == nil || errors.Is(err, io.EOF) {
+		return size, err
+	}
+	if _ = r.Close(); size > 0 {
+		return size, nil
+	}
+	// The cause is not wrapped, because a caller takes io.ErrUnexpectedEOF for the end of the object.
+	return 0, fmt.Errorf("the response ends at offset %d: %s", r.offset, err.Error())
+}
+
+func (r *objectReader) Read(data []byte) (size int, err error) {
+	if r.endOffset > 0 {
+		if r.offset == r.endOffset {
+			return 0, io.EOF
+		}
+		data = data[:min(int64(len(data)), r.endOffset-r.offset)]
+	}
+	if failure := r.store.sendRequest(r.ctx, "read", r.name, func() error {
+		if r.body == nil {
+			if err := r.openBody(); err != nil {
+				return err
+			}
+		}
+		if size, err = r.readBody(data); errors.Is(err, io.EOF) {
+			return nil
+		}
+		return err
+	}); failure != nil {
+		return 0, failure
+	}
+	return size, err
+}
+
+func (r *objectReader) Close() (err error) {
+	if r.body != nil {
+		err, r.body = r.body.Close(), nil
+	}
+	return err
 }
 
 func (b *bucketStore) Open(ctx context.Context, name string) (io.ReadCloser, error) {
-	return b.openObject(ctx, name, 0, minio.GetObjectOptions{})
+	return b.OpenRange(ctx, name, 0, 0)
 }
 
 func (b *bucketStore) OpenRange(ctx context.Context, name string, offset, size int64) (io.ReadCloser, error) {
-	var options minio.GetObjectOptions
-	if err := options.SetRange(offset, offset+size-1); err != nil {
+	reader := &objectReader{ctx: ctx, store: b, name: name, offset: offset, endOffset: offset + size}
+	if err := b.sendRequest(ctx, "read", name, reader.openBody); err != nil {
 		return nil, err
 	}
-	reader, err := b.openObject(ctx, name, offset, options)
-	if response, _ := errors.AsType[minio.ErrorResponse](err); response.StatusCode == http.StatusRequestedRangeNotSatisfiable {
-		return http.NoBody, nil
-	}
-	return reader, err
+	return reader, nil
 }
 
-// openObject takes options whose range begins at firstOffset.
-func (b *bucketStore) openObject(ctx context.Context, name string, firstOffset int64, options minio.GetObjectOptions) (io.ReadCloser, error) {
-	body, info, _, err := b.client.GetObject(ctx, b.bucket, b.prefix+name, options)
-	if err != nil {
-		return nil, b.convertError("read", name, err)
-	}
-	return &objectReader{ReadCloser: body, size: info.Size, openAt: func(offset int64) (io.ReadCloser, error) {
-		var options minio.GetObjectOptions
-		if err := options.SetRange(firstOffset+offset, firstOffset+info.Size-1); err != nil {
-			return nil, err
-		}
-		body, _, _, err := b.client.GetObject(ctx, b.bucket, b.prefix+name, options)
-		return body, b.convertError("read", name, err)
-	}}, nil
-}
-
-func (b *bucketStore) List(ctx context.Context, prefix, startAfter string) (objects []Object, _ error) {
+func (b *bucketStore) List(ctx context.Context, prefix string, names NameRange) (objects []Object, _ error) {
 	options := minio.ListObjectsOptions{Prefix: b.prefix + prefix}
-	if startAfter != "" {
-		options.StartAfter = b.prefix + startAfter
+	if names.StartAfter != "" {
+		options.StartAfter = b.prefix + names.StartAfter
 	}
-	for info := range b.client.ListObjectsIter(ctx, b.bucket, options) {
-		if info.Err != nil {
-			return nil, b.convertError("list", prefix, info.Err)
+	err := b.sendRequest(ctx, "list", prefix, func() error {
+		previousKey := options.StartAfter
+		for info := range b.client.ListObjectsIter(ctx, b.bucket, options) {
+			name := strings.TrimPrefix(info.Key, b.prefix)
+			switch {
+			case info.Err != nil && options.StartAfter != previousKey:
+				return retry.MarkProgress(info.Err)
+			case info.Err != nil:
+				return info.Err
+			case names.endsBefore(name):
+				return nil
+			case name != "":
+				// A console creates an empty object for each directory.
+				objects = append(objects, Object{strings.TrimSuffix(name, "/"), info.Size})
+			}
+			// The subdirectories of a page follow its objects.
+			options.StartAfter = max(options.StartAfter, info.Key)
 		}
-		// A console creates an empty object for each directory.
-		if name := strings.TrimPrefix(info.Key, b.prefix); name != "" {
-			objects = append(objects, Object{strings.TrimSuffix(name, "/"), info.Size})
-		}
-	}
-	slices.SortFunc(objects, func(a, b Object) int { return strings.Compare(a.Name, b.Name) })
-	// The iterator ends without an error when ctx does.
-	return objects, ctx.Err()
+		// The iterator ends without an error when ctx does.
+		return ctx.Err()
+	})
+	return slices.Compact(sortObjects(objects)), err
 }
 
-func (b *bucketStore) Remove(ctx context.Context, name string) error {
-	return b.convertError("remove", name, b.client.RemoveObject(ctx, b.bucket, b.prefix+name, minio.RemoveObjectOptions{}))
+func (b *bucketStore) Remove(ctx context.Context, name string) (keepsVersion bool, _ error) {
+	ctx = withResponseObserver(ctx, func(response *http.Response) { keepsVersion = response.Header.Get("X-Amz-Delete-Marker") == "true" })
+	err := b.sendRequest(ctx, "remove", name, func() error {
+		return b.client.RemoveObject(ctx, b.bucket, b.prefix+name, minio.RemoveObjectOptions{})
+	})
+	return keepsVersion, err
 }

@@ -2,11 +2,9 @@ package objectstore
 
 import (
 	"cmp"
-	"context"
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -16,17 +14,10 @@ import (
 	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
-const (
-	s3Scheme = "s3://"
-	// stallTimeout ends a connection on which no byte moves.
-	stallTimeout = 30 * time.Second
-	// maxAttemptCount bounds the attempts of one request, and those to continue one read.
-	maxAttemptCount = 4
-)
+const s3Scheme = "s3://"
 
 // parseURL returns a prefix that is empty or ends with a slash.
 func parseURL(location string) (bucket, prefix string, _ error) {
@@ -48,34 +39,14 @@ func parseURL(location string) (bucket, prefix string, _ error) {
 	return bucket, prefix + "/", nil
 }
 
-// stallingConnection fails once neither direction has moved for stallTimeout.
-type stallingConnection struct{ net.Conn }
-
-func (c stallingConnection) Read(data []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(stallTimeout))
-	return c.Conn.Read(data)
-}
-
-func (c stallingConnection) Write(data []byte) (int, error) {
-	_ = c.SetDeadline(time.Now().Add(stallTimeout))
-	return c.Conn.Write(data)
-}
-
 // getTransport is shared, so that all stores of a process reuse their connections.
 var getTransport = sync.OnceValues(func() (*http.Transport, error) {
 	transport, err := minio.DefaultTransport(true)
 	if err != nil {
 		return nil, err
 	}
-	dial := transport.DialContext
-	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := dial(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return stallingConnection{connection}, nil
-	}
-	transport.IdleConnTimeout = stallTimeout / 2
+	// The stallTransport bounds the wait for a response.
+	transport.ResponseHeaderTimeout, transport.IdleConnTimeout = 0, 15*time.Second
 	if path := os.Getenv("AWS_CA_BUNDLE"); path != "" {
 		bundle, err := os.ReadFile(path)
 		transport.TLSClientConfig.RootCAs = x509.NewCertPool()
@@ -96,12 +67,8 @@ func newClient() (*minio.Core, error) {
 	if err != nil {
 		return nil, err
 	}
-	providers := []credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}}
-	if !strings.EqualFold(os.Getenv("AWS_EC2_METADATA_DISABLED"), "true") || os.Getenv("AWS_WEB_IDENTITY_TOKEN_FILE") != "" {
-		providers = append(providers, &credentials.IAM{Client: &http.Client{Transport: transport, Timeout: 5 * time.Second}})
-	}
 	return minio.NewCore(endpoint.Host, &minio.Options{
-		Creds: credentials.NewChainCredentials(providers), Secure: endpoint.Scheme == "https", Transport: transport,
-		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")), MaxRetries: maxAttemptCount,
+		Creds: newCredentials(transport), Secure: endpoint.Scheme == "https", Transport: &stallTransport{base: transport},
+		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")), MaxRetries: 1,
 	})
 }

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster"
-	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/logreader"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 )
@@ -72,7 +70,7 @@ func (r *archiveRun) requireRecentPoints(duration time.Duration) {
 func TestArchive_LeavesAPublisherThatIsCutOffFromItsPeersAndReturnsToIt(t *testing.T) {
 	runIdleCluster(t, newCopysetOptions(), func(s *simulation) {
 		admin := s.requireAdminClient(s.adminDialer.Dial)
-		publisher := s.nodes[slices.Min(admin.GetTopology().Shards[keyspace.MetadataShard].NodeIds)-1]
+		publisher := s.getFirstPublisher()
 		run := s.startArchive(newBackupDirectory(), backup.ArchiveOptions{})
 		defer run.stop()
 		run.waitForPoint(maxPointAge)

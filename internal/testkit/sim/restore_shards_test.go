@@ -133,6 +133,7 @@ func TestRestore_CommitsExactlyTheDecidedIntentsInMoreShards(t *testing.T) {
 		}
 		opened, err := directory.Open()
 		require.NoError(s.t, err)
+		require.NoError(s.t, opened.CreateRoot(s.ctx))
 		manifest := &archive.Manifest{ClusterName: "simulation", ReplicaCount: 3, StartTime: time.Now(), CutTime: time.Now()}
 		for index, state := range []*nodev1.AppliedState{home, participant} {
 			file, err := opened.WriteSnapshot(s.ctx, archive.NewShardFile(uint32(index+1), 0), func(send snapshot.SendFunc) error { return snapshot.WriteEmpty(state, send) })

@@ -21,7 +21,7 @@ import (
 func CheckContract(t *testing.T, store objectstore.Store, writerCount int) {
 	ctx := t.Context()
 	listNames := func(prefix, startAfter string) (names []string) {
-		objects, err := store.List(ctx, prefix, startAfter)
+		objects, err := store.List(ctx, prefix, objectstore.NameRange{StartAfter: startAfter})
 		require.NoError(t, err)
 		for _, object := range objects {
 			names = append(names, object.Name)
@@ -31,7 +31,9 @@ func CheckContract(t *testing.T, store objectstore.Store, writerCount int) {
 	require.Empty(t, listNames("", ""))
 	_, err := store.Open(ctx, "absent")
 	require.ErrorIs(t, err, os.ErrNotExist)
-	require.NoError(t, store.Remove(ctx, "absent"))
+	_, err = store.Remove(ctx, "absent")
+	require.NoError(t, err)
+	require.NoError(t, store.CreateRoot())
 
 	// The object has several parts of an upload.
 	large := bytes.Repeat([]byte("0123456789"), 2<<20)
@@ -79,6 +81,11 @@ func CheckContract(t *testing.T, store objectstore.Store, writerCount int) {
 	require.Equal(t, "small", string(stored))
 	require.Equal(t, []string{"large", "log"}, listNames("", ""))
 	require.Equal(t, []string{"large"}, listNames("la", ""))
-	require.NoError(t, store.Remove(ctx, "log/1"))
+	objects, err := store.List(ctx, "log/", objectstore.NameRange{StartAfter: "log/0", EndBefore: "log/2"})
+	require.NoError(t, err)
+	require.Len(t, objects, 1)
+	keepsVersion, err := store.Remove(ctx, objects[0].Name)
+	require.NoError(t, err)
+	require.False(t, keepsVersion)
 	require.Equal(t, []string{"log/2"}, listNames("log/", "log/0"))
 }

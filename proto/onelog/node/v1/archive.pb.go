@@ -315,8 +315,14 @@ type SegmentHeader struct {
 	Blocks []*SegmentBlock `protobuf:"bytes,6,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// The segment ends at a cut that has each transaction whole or not at all.
 	HasWholeTransactions bool `protobuf:"varint,7,opt,name=has_whole_transactions,json=hasWholeTransactions,proto3" json:"has_whole_transactions,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The segment ends at a cut, which is no restore point while snapshots are missing. Release 992f56b7 sets no later field.
+	EndsAtCut bool `protobuf:"varint,8,opt,name=ends_at_cut,json=endsAtCut,proto3" json:"ends_at_cut,omitempty"`
+	// Random per process, so that two writers never store equal segments.
+	WriterId uint64 `protobuf:"fixed64,9,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
+	// The cluster's replicas per shard at the newest restore point.
+	PointReplicaCount uint32 `protobuf:"varint,10,opt,name=point_replica_count,json=pointReplicaCount,proto3" json:"point_replica_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SegmentHeader) Reset() {
@@ -396,6 +402,27 @@ func (x *SegmentHeader) GetHasWholeTransactions() bool {
 		return x.HasWholeTransactions
 	}
 	return false
+}
+
+func (x *SegmentHeader) GetEndsAtCut() bool {
+	if x != nil {
+		return x.EndsAtCut
+	}
+	return false
+}
+
+func (x *SegmentHeader) GetWriterId() uint64 {
+	if x != nil {
+		return x.WriterId
+	}
+	return 0
+}
+
+func (x *SegmentHeader) GetPointReplicaCount() uint32 {
+	if x != nil {
+		return x.PointReplicaCount
+	}
+	return 0
 }
 
 // SegmentBlock describes one stored SegmentBody. It has the shards after those of the previous block, up to last_shard_id.
@@ -739,7 +766,7 @@ const file_onelog_node_v1_archive_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1d\n" +
 	"\n" +
 	"shard_file\x18\x02 \x01(\fR\tshardFile\x12*\n" +
-	"\x11finished_shard_id\x18\x03 \x01(\rR\x0ffinishedShardId\"\xb3\x02\n" +
+	"\x11finished_shard_id\x18\x03 \x01(\rR\x0ffinishedShardId\"\xa0\x03\n" +
 	"\rSegmentHeader\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\x06R\tarchiveId\x12\x1a\n" +
@@ -748,7 +775,11 @@ const file_onelog_node_v1_archive_proto_rawDesc = "" +
 	"\x0epoint_sequence\x18\x04 \x01(\x04R\rpointSequence\x12\"\n" +
 	"\rpoint_time_ms\x18\x05 \x01(\x04R\vpointTimeMs\x124\n" +
 	"\x06blocks\x18\x06 \x03(\v2\x1c.onelog.node.v1.SegmentBlockR\x06blocks\x124\n" +
-	"\x16has_whole_transactions\x18\a \x01(\bR\x14hasWholeTransactions\"i\n" +
+	"\x16has_whole_transactions\x18\a \x01(\bR\x14hasWholeTransactions\x12\x1e\n" +
+	"\vends_at_cut\x18\b \x01(\bR\tendsAtCut\x12\x1b\n" +
+	"\twriter_id\x18\t \x01(\x06R\bwriterId\x12.\n" +
+	"\x13point_replica_count\x18\n" +
+	" \x01(\rR\x11pointReplicaCount\"i\n" +
 	"\fSegmentBlock\x12\"\n" +
 	"\rlast_shard_id\x18\x01 \x01(\rR\vlastShardId\x12\x1d\n" +
 	"\n" +

@@ -151,6 +151,9 @@ func (m *SegmentHeader) CloneVT() *SegmentHeader {
 	r.PointSequence = m.PointSequence
 	r.PointTimeMs = m.PointTimeMs
 	r.HasWholeTransactions = m.HasWholeTransactions
+	r.EndsAtCut = m.EndsAtCut
+	r.WriterId = m.WriterId
+	r.PointReplicaCount = m.PointReplicaCount
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*LogRange, len(rhs))
 		for k, v := range rhs {
@@ -470,6 +473,15 @@ func (this *SegmentHeader) EqualVT(that *SegmentHeader) bool {
 		}
 	}
 	if this.HasWholeTransactions != that.HasWholeTransactions {
+		return false
+	}
+	if this.EndsAtCut != that.EndsAtCut {
+		return false
+	}
+	if this.WriterId != that.WriterId {
+		return false
+	}
+	if this.PointReplicaCount != that.PointReplicaCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -927,6 +939,27 @@ func (m *SegmentHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PointReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PointReplicaCount))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.WriterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WriterId))
+		i--
+		dAtA[i] = 0x49
+	}
+	if m.EndsAtCut {
+		i--
+		if m.EndsAtCut {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.HasWholeTransactions {
 		i--
 		if m.HasWholeTransactions {
@@ -1351,6 +1384,15 @@ func (m *SegmentHeader) SizeVT() (n int) {
 	}
 	if m.HasWholeTransactions {
 		n += 2
+	}
+	if m.EndsAtCut {
+		n += 2
+	}
+	if m.WriterId != 0 {
+		n += 9
+	}
+	if m.PointReplicaCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PointReplicaCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2401,6 +2443,55 @@ func (m *SegmentHeader) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasWholeTransactions = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsAtCut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsAtCut = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriterId", wireType)
+			}
+			m.WriterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WriterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PointReplicaCount", wireType)
+			}
+			m.PointReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PointReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3879,6 +3970,55 @@ func (m *SegmentHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasWholeTransactions = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsAtCut", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.EndsAtCut = bool(v != 0)
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriterId", wireType)
+			}
+			m.WriterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WriterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PointReplicaCount", wireType)
+			}
+			m.PointReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PointReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
