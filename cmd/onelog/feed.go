@@ -103,6 +103,9 @@ func (f *feedCommand) runFeed() (err error) {
 		}
 		defer func() { err = errors.Join(err, f.output.closeCursorFile()) }()
 	}
+	if err := f.output.endIncompleteLine(); err != nil {
+		return err
+	}
 	err = f.readChanges(f.Context())
 	isEndless := !f.endsAtCut && f.sourcePath == ""
 	if errors.Is(err, errCutReached) || isEndless && errors.Is(err, context.Canceled) && f.Context().Err() != nil {
@@ -171,7 +174,7 @@ func (f *feedCommand) readCluster(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	options, limiter := f.options, rate.Sometimes{Interval: retryNoticeInterval}
-	var failureTime time.Time
+	failureTime, lastCursor := time.Time{}, f.output.cursor
 	options.Cursor, f.output.endsAtCut = f.output.cursor, f.endsAtCut
 	options.OnRetry = func(err error) {
 		failureTime = cmp.Or(failureTime, time.Now())
@@ -184,7 +187,10 @@ func (f *feedCommand) readCluster(ctx context.Context) error {
 		}
 	}
 	err = connection.ReadChanges(ctx, options, func(batch *onelogv1.ChangeBatch) error {
-		failureTime = time.Time{}
+		// A node that can read no shard still repeats the cursor.
+		if batch.Cut != nil || batch.Cursor != lastCursor {
+			failureTime, lastCursor = time.Time{}, batch.Cursor
+		}
 		return f.output.printBatch(batch)
 	})
 	if errors.Is(err, context.Canceled) {

@@ -59,6 +59,36 @@ func (o *feedOutput) openCursorFile(path string) (err error) {
 
 func (o *feedOutput) closeCursorFile() error { return errors.Join(o.saveCursor(), o.lock.Close()) }
 
+// getRegularFile returns nil for any other output.
+func (o *feedOutput) getRegularFile() (_ *os.File, size int64) {
+	if file, isFile := o.writer.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return file, info.Size()
+		}
+	}
+	return nil, 0
+}
+
+// endIncompleteLine keeps the first line apart from one that an earlier run has left incomplete.
+// If the file cannot be read, it may add an empty line.
+func (o *feedOutput) endIncompleteLine() error {
+	file, size := o.getRegularFile()
+	if size == 0 {
+		return nil
+	}
+	// A shell opens the file only for writing.
+	lastByte := make([]byte, 1)
+	if readable, err := os.Open(fmt.Sprint("/dev/fd/", file.Fd())); err == nil {
+		_, _ = readable.ReadAt(lastByte, size-1)
+		readable.Close()
+	}
+	if lastByte[0] == '\n' {
+		return nil
+	}
+	_, err := file.WriteString("\n")
+	return err
+}
+
 // printBatch releases batch, and returns the error of the previous batch. The caller must call finishWrite after the last one.
 func (o *feedOutput) printBatch(batch *onelogv1.ChangeBatch) error {
 	defer feed.ReleaseBatch(batch)
@@ -96,12 +126,10 @@ func (o *feedOutput) saveCursor() error {
 	if o.cursorPath == "" || o.cursor == o.savedCursor {
 		return nil
 	}
-	if file, isFile := o.writer.(*os.File); isFile {
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-			if err := file.Sync(); err != nil {
-				o.cursor = o.savedCursor
-				return err
-			}
+	if file, _ := o.getRegularFile(); file != nil {
+		if err := file.Sync(); err != nil {
+			o.cursor = o.savedCursor
+			return err
 		}
 	}
 	err := disk.ReplaceFile(disk.NewOS(), o.cursorPath, []byte(o.cursor+"\n"))
