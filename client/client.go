@@ -19,6 +19,7 @@ import (
 	"github.com/dorellpay/onelog/internal/discovery"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/router"
+	"github.com/dorellpay/onelog/internal/rpc"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -26,6 +27,7 @@ import (
 // batches best when a process shares one.
 type Client struct {
 	router       *router.Router
+	dialer       rpc.Dialer
 	finder       discovery.Finder
 	endpoints    []string
 	staleRouting chan struct{}
@@ -62,7 +64,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	if err != nil {
 		return nil, fmt.Errorf("connect to the cluster: %w", err)
 	}
-	c := &Client{finder: discovery.Finder{Dial: dialer.Dial, ClusterID: routing.ClusterId}, endpoints: config.Endpoints, staleRouting: make(chan struct{}, 1)}
+	c := &Client{dialer: dialer, finder: discovery.Finder{Dial: dialer.Dial, ClusterID: routing.ClusterId}, endpoints: config.Endpoints, staleRouting: make(chan struct{}, 1)}
 	c.router = router.New(router.Config{
 		Dialer:              dialer,
 		MaxOutstandingBytes: config.MaxOutstandingBytes,

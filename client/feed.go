@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// feedSilenceTimeout bounds the wait for a batch. A node sends one every second, and the first within 8 s.
+	// feedSilenceTimeout bounds the wait for a byte of a batch. A node sends one every second, and the first within 8 s.
 	feedSilenceTimeout, firstBatchTimeout = 5 * time.Second, 10 * time.Second
 	minFeedBackoff, maxFeedBackoff        = 20 * time.Millisecond, 2 * time.Second
 	// maxQueuedBatchCount batches are decoded while the caller handles an earlier one.
@@ -55,7 +55,7 @@ type FeedOptions struct {
 }
 
 // ReadChanges passes handle every committed change once, in order per partition key, and at least one batch per second
-// while a node answers. To apply each change exactly once, store a batch's cursor atomically with its effects.
+// while a node answers. Without a cursor or a snapshot, it has every write that begins after the first call of handle. To apply each change exactly once, store a batch's cursor atomically with its effects.
 //
 // It continues through any failure of nodes, and returns only the error of handle or ctx, or one that matches
 // [ErrCursorExpired], [ErrHistoryChanged], [ErrPermissionDenied] or [ErrInvalid].
@@ -93,7 +93,10 @@ func (c *Client) ReadChanges(ctx context.Context, options FeedOptions, handle fu
 }
 
 func (c *Client) readNodeChanges(ctx context.Context, address string, request *onelogv1.ChangesRequest, handle func(*onelogv1.ChangeBatch) error) error {
-	connection, err := c.finder.Dial(address)
+	var silence silenceTimer
+	dialer := c.dialer
+	dialer.Network = observedNetwork{dialer.Network, &silence}
+	connection, err := dialer.Dial(address)
 	if err != nil {
 		return err
 	}
@@ -104,15 +107,16 @@ func (c *Client) readNodeChanges(ctx context.Context, address string, request *o
 	var receiveErr error
 	go func() {
 		defer close(batches)
-		timer := time.AfterFunc(firstBatchTimeout, func() { cancel(errors.New("the node has sent no batch in time")) })
-		defer timer.Stop()
+		expire := func() { cancel(errors.New("the node has sent no batch in time")) }
+		silence.start(firstBatchTimeout, expire)
+		defer silence.stop()
 		stream, err := onelogv1.NewFeedClient(connection).ReadChanges(ctx, request)
 		for err == nil {
 			batch := onelogv1.ChangeBatchFromVTPool()
 			if err = stream.RecvMsg(batch); err == nil {
-				timer.Stop()
+				silence.stop()
 				batches <- batch
-				timer.Reset(feedSilenceTimeout)
+				silence.start(feedSilenceTimeout, expire)
 			}
 		}
 		receiveErr = err

@@ -51,20 +51,20 @@ func (c *Client) Get(ctx context.Context, key string, options ...Option) (Record
 
 // Put sets key and returns its new version. It takes WithTTL, OnExpiry and one condition.
 func (c *Client) Put(ctx context.Context, key string, value []byte, options ...Option) (version uint64, err error) {
-	record, err := c.executeOperation(ctx, Put(key, value, options...))
+	record, err := c.executeOperation(ctx, Operation{kind: request.Put, key: key, value: value, options: options})
 	return record.Version, err
 }
 
 // Delete removes key. Without a condition, an absent key is no error.
 func (c *Client) Delete(ctx context.Context, key string, options ...Option) error {
-	_, err := c.executeOperation(ctx, Delete(key, options...))
+	_, err := c.executeOperation(ctx, Operation{kind: request.Delete, key: key, options: options})
 	return err
 }
 
 // Increment adds delta to the counter at key, and returns the new Counter and
 // Version. An absent key counts as 0. It takes WithMin, WithMax, IfPresent and WithTTL.
 func (c *Client) Increment(ctx context.Context, key string, delta int64, options ...Option) (Record, error) {
-	return c.executeOperation(ctx, Increment(key, delta, options...))
+	return c.executeOperation(ctx, Operation{kind: request.Increment, key: key, delta: delta, options: options})
 }
 
 // CompareAndSet sets key to value if its value is expected, and returns the new
@@ -75,7 +75,7 @@ func (c *Client) CompareAndSet(ctx context.Context, key string, expected, value 
 
 // Append creates a record under prefix plus 20 digits that only grow, and returns its Key and Version. It takes WithTTL.
 func (c *Client) Append(ctx context.Context, prefix string, value []byte, options ...Option) (Record, error) {
-	return c.executeOperation(ctx, Append(prefix, value, options...))
+	return c.executeOperation(ctx, Operation{kind: request.Append, key: prefix, value: value, options: options})
 }
 
 // Erase atomically removes every record of the partition of key, without running OnExpiry, and the values in
@@ -205,6 +205,10 @@ func (c *Client) Scan(ctx context.Context, prefix string, options ...Option) ite
 
 // executeRequest sends message, unless building it ended in failure.
 func (c *Client) executeRequest(ctx context.Context, message *onelogv1.Request, failure *onelogv1.Error) (*onelogv1.Response, error) {
+	isGet := len(message.Operations) == 1 && message.Operations[0].GetType() == request.Get
+	if failure == nil && message.Idempotency != nil && (isGet || message.Scan != nil) {
+		failure = request.NewInvalidError("a get or scan takes no idempotency key and no retention")
+	}
 	if failure != nil {
 		return nil, GetError(request.NewRefusal(0, failure))
 	}

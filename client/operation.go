@@ -1,6 +1,8 @@
 package client
 
 import (
+	"bytes"
+	"slices"
 	"strconv"
 	"time"
 
@@ -8,7 +10,7 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// Operation is one step of a transaction.
+// Operation is one step of a transaction. It has its own copy of its value and options.
 type Operation struct {
 	kind    onelogv1.OperationType
 	key     string
@@ -24,18 +26,18 @@ func Get(key string) Operation {
 
 // Put returns an operation that sets key. It takes WithTTL, OnExpiry and one condition.
 func Put(key string, value []byte, options ...Option) Operation {
-	return Operation{kind: request.Put, key: key, value: value, options: options}
+	return Operation{kind: request.Put, key: key, value: bytes.Clone(value), options: slices.Clone(options)}
 }
 
 // Delete returns an operation that removes key. It takes one condition.
 func Delete(key string, options ...Option) Operation {
-	return Operation{kind: request.Delete, key: key, options: options}
+	return Operation{kind: request.Delete, key: key, options: slices.Clone(options)}
 }
 
 // Increment returns an operation that adds delta to a counter. It takes WithMin,
 // WithMax, IfPresent, WithTTL and OmitResult.
 func Increment(key string, delta int64, options ...Option) Operation {
-	return Operation{kind: request.Increment, key: key, delta: delta, options: options}
+	return Operation{kind: request.Increment, key: key, delta: delta, options: slices.Clone(options)}
 }
 
 // Check returns an operation that changes nothing, and fails its transaction unless key meets condition.
@@ -46,7 +48,7 @@ func Check(key string, condition Option) Operation {
 // Append returns an operation that creates a record under prefix plus 20 digits that only
 // grow. prefix must contain a complete partition key. It takes WithTTL.
 func Append(prefix string, value []byte, options ...Option) Operation {
-	return Operation{kind: request.Append, key: prefix, value: value, options: options}
+	return Operation{kind: request.Append, key: prefix, value: bytes.Clone(value), options: slices.Clone(options)}
 }
 
 // Option modifies an operation or a request. One that does not fit causes ErrInvalid,
@@ -69,7 +71,9 @@ func IfVersion(version uint64) Option {
 }
 
 // IfValue requires that the key is present with this value.
-func IfValue(value []byte) Option { return newCondition(onelogv1.Condition_CONDITION_VALUE, 0, value) }
+func IfValue(value []byte) Option {
+	return newCondition(onelogv1.Condition_CONDITION_VALUE, 0, bytes.Clone(value))
+}
 
 func newCondition(condition onelogv1.Condition, version uint64, value []byte) Option {
 	return Option{modifyOperation: func(operation *onelogv1.Operation) *onelogv1.Error {
@@ -92,6 +96,7 @@ func WithTTL(ttl time.Duration) Option {
 // its expiry. They are up to 16 unconditional increments, appends, puts and deletes on the record's
 // partition key. Replacing or deleting the record cancels them.
 func OnExpiry(operations ...Operation) Option {
+	operations = slices.Clone(operations)
 	return Option{modifyOperation: func(put *onelogv1.Operation) *onelogv1.Error {
 		nested := &onelogv1.Request{}
 		failure := addOperations(nested, operations)

@@ -48,6 +48,26 @@ func TestClient(t *testing.T) {
 		require.NoError(t, c.Delete(ctx, "key", client.IfPresent()))
 	})
 
+	t.Run("OperationOwnsItsBytes", func(t *testing.T) {
+		value, options := []byte("100"), []client.Option{client.IfAbsent()}
+		operations := []client.Operation{
+			client.Put("{own}/a", value, options...), client.Check("{own}/a", client.IfValue(value)), client.Append("{own}/b", value),
+		}
+		value[0], options[0] = '3', client.IfPresent()
+		_, err := c.Transact(ctx, operations)
+		require.NoError(t, err)
+		page, err := c.ScanPage(ctx, "{own}/", "", 0)
+		require.NoError(t, err)
+		require.Equal(t, "100 100", fmt.Sprintf("%s %s", page.Records[0].Value, page.Records[1].Value))
+	})
+
+	t.Run("ReadRefusesAnIdempotencyKey", func(t *testing.T) {
+		_, err := c.Get(ctx, "key", client.WithIdempotencyKey("1"))
+		require.ErrorIs(t, err, client.ErrInvalid)
+		_, err = c.ScanPage(ctx, "{a}/", "", 0, client.WithIdempotencyKey("1"))
+		require.ErrorIs(t, err, client.ErrInvalid)
+	})
+
 	t.Run("TransactionIsAtomicAndIdempotent", func(t *testing.T) {
 		operations := []client.Operation{
 			client.Increment("{a}/balance", 5, client.WithMax(100)), client.Put("{a}/hold", nil, client.IfAbsent()), client.Get("{a}/balance"),

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -25,7 +26,11 @@ func TestConnect_ChecksCertificatesAndTheClusterID(t *testing.T) {
 		message, err := exec.CommandContext(t.Context(), devtest.BuildBinary(t), strings.Fields("cert --dir "+output+" "+arguments)...).CombinedOutput()
 		require.NoError(t, err, "%s", message)
 	}
-	otherCA, otherCluster, otherHost := valid, valid, valid
+	otherCA, otherCluster, otherHost, expired := valid, valid, valid, valid
+	message, err := exec.CommandContext(t.Context(), devtest.BuildBinary(t), "cert", "--dir", filepath.Dir(valid.tls.CA), "client", "expired", "--validity", "1s").CombinedOutput()
+	require.NoError(t, err, "%s", message)
+	time.Sleep(2 * time.Second)
+	expired.tls = devcluster.GetCertificateFiles(directory, "expired")
 	otherCA.tls.CA = filepath.Join(otherDirectory, "ca.crt")
 	otherCluster.clusterID++
 	otherHost = otherHost.addProxiesAt(t, "127.0.0.2") // The certificates of the nodes do not name this address.
@@ -36,6 +41,12 @@ func TestConnect_ChecksCertificatesAndTheClusterID(t *testing.T) {
 				_, err := current.connect(t, to)
 				require.Error(t, err, expected)
 				require.Regexp(t, expected, err.Error())
+			}
+			if current.language != "" {
+				expired := expired
+				expired.timeout = time.Minute
+				_, err := current.connect(t, expired)
+				require.ErrorContains(t, err, "connect to the cluster: ", "the connect ends before its timeout")
 			}
 		})
 	})
@@ -51,7 +62,7 @@ func TestConnect_ChecksCertificatesAndTheClusterID(t *testing.T) {
 
 // The program "lifecycle" of each language tests closing, cancellation and invalid arguments.
 func TestLifecycle_PassesInEachLanguage(t *testing.T) {
-	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1})
+	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ServerArguments: []string{"--memory-budget", "8GiB"}})
 	runForEachLanguage(t, func(t *testing.T, current library) {
 		output, err := current.newCommand(t, newTarget(cluster), "lifecycle").CombinedOutput()
 		require.NoError(t, err, "%s", output)

@@ -69,6 +69,9 @@ func TestFeed_HasEachChangeOnceThroughRestartsOfAllNodes(t *testing.T) {
 	for round := range roundCount {
 		token := newOperation(request.Put, prefix+"é", "\xff")
 		token.TtlMs = uint64(time.Hour.Milliseconds())
+		if round == 1 {
+			require.Nil(t, request.SetOnExpiry(token, []*onelogv1.Operation{newIncrement(prefix+"balance", 1)}))
+		}
 		writer.requireOutcome(request.Applied, newKeyedRequest(fmt.Sprint(round),
 			newIncrement(prefix+"balance", -1<<60), token, newOperation(request.Delete, prefix+"old", ""), newIncrement("elsewhere", 1)))
 		for _, c := range consumers {
@@ -81,6 +84,7 @@ func TestFeed_HasEachChangeOnceThroughRestartsOfAllNodes(t *testing.T) {
 	expected, _ := consumers[0].waitForBatches(t, roundCount+1)
 	require.Len(t, expected, roundCount+1)
 	require.Equal(t, "2", string(expected[2].IdempotencyKey))
+	require.True(t, expected[1].Changes[1].HasOnExpiry && !expected[2].Changes[1].HasOnExpiry)
 
 	runForEachLibrary(t, func(t *testing.T, current library) {
 		c := consumers[slices.Index(libraries, current)]

@@ -93,6 +93,8 @@ type target struct {
 	endpoints []string
 	clusterID uint64
 	tls       security.Files
+	// timeout is the default of a client other than Go's. 0 means 10 minutes.
+	timeout time.Duration
 	// proxies, if set, replace the nodes' addresses.
 	proxies *proxyGroup
 	// With feed, the client passes the batches of that feed to handleBatch, and executes no requests.
@@ -113,7 +115,8 @@ func (l library) newCommand(t testing.TB, to target, program string, arguments .
 	}
 	command.Dir = installDirectory
 	command.Env = append(os.Environ(), "ONELOG_ENDPOINTS="+strings.Join(endpoints, ","), fmt.Sprint("ONELOG_CLUSTER_ID=", to.clusterID),
-		"ONELOG_TLS_CA="+to.tls.CA, "ONELOG_TLS_CERT="+to.tls.Certificate, "ONELOG_TLS_KEY="+to.tls.Key)
+		"ONELOG_TLS_CA="+to.tls.CA, "ONELOG_TLS_CERT="+to.tls.Certificate, "ONELOG_TLS_KEY="+to.tls.Key,
+		fmt.Sprint("ONELOG_TIMEOUT_MS=", cmp.Or(to.timeout, 10*time.Minute).Milliseconds()))
 	return command
 }
 

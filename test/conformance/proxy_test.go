@@ -44,6 +44,11 @@ type proxyGroup struct {
 	// editBatch, if set, changes each batch for the client.
 	editBatch atomic.Pointer[func(*onelogv1.ResponseBatch)]
 
+	// maxSentAtMs is the latest time of the client's batches.
+	maxSentAtMs atomic.Uint64
+	// copyFeed, if set, replaces the copying of a feed's bytes to the client. It also gets all other connections of gRPC and TLS.
+	copyFeed atomic.Pointer[func(client io.Writer, node io.Reader)]
+
 	mutex        sync.Mutex
 	chooseAction func(*onelogv1.Request) action
 }
@@ -87,6 +92,10 @@ func (g *proxyGroup) setActions(chooseAction func(*onelogv1.Request) action) {
 
 func (g *proxyGroup) setBatchEditor(edit func(*onelogv1.ResponseBatch)) { g.editBatch.Store(&edit) }
 
+func (g *proxyGroup) setFeedCopier(copyFeed func(client io.Writer, node io.Reader)) {
+	g.copyFeed.Store(&copyFeed)
+}
+
 func (g *proxyGroup) clearActions() { g.setActions(func(*onelogv1.Request) action { return action{} }) }
 
 // proxiedConnection is a client's connection, and the one to its node.
@@ -111,7 +120,11 @@ func (g *proxyGroup) serveConnection(client net.Conn, nodeAddress string) {
 		return
 	case string(preamble[:7]) != "\x89ONELOG": // TLS, gRPC or the feed
 		go func() { _, _ = io.Copy(node, reader); node.Close() }()
-		_, _ = io.Copy(client, node)
+		if copyFeed := g.copyFeed.Load(); copyFeed != nil {
+			(*copyFeed)(client, node)
+		} else {
+			_, _ = io.Copy(client, node)
+		}
 		return
 	case binary.LittleEndian.Uint64(preamble[8:]) != 0:
 		g.connectionCount.Add(1)
@@ -164,6 +177,7 @@ func (c *proxiedConnection) editRequests(batch *onelogv1.RequestBatch) (continue
 	var answers onelogv1.ResponseBatch
 	c.mutex.Lock()
 	c.maxBatchSize.Store(max(c.maxBatchSize.Load(), int64(len(batch.Requests))))
+	c.maxSentAtMs.Store(max(c.maxSentAtMs.Load(), batch.SentAtMs))
 	for _, attempt := range batch.Requests {
 		var chosen action
 		if attempt.ProbeShardId == 0 {

@@ -44,7 +44,8 @@ public final class Driver {
 
   public static void main(String[] arguments) throws Exception {
     Map<String, String> environment = System.getenv();
-    ClientOptions options = ClientOptions.ofEndpoints(environment.get("ONELOG_ENDPOINTS")).withTimeout(Duration.ofMinutes(10));
+    ClientOptions options = ClientOptions.ofEndpoints(environment.get("ONELOG_ENDPOINTS"))
+        .withTimeout(Duration.ofMillis(Long.parseLong(environment.get("ONELOG_TIMEOUT_MS"))));
     if (!environment.get("ONELOG_TLS_CA").isEmpty()) {
       options = options.withTls(Tls.loadContext(Path.of(environment.get("ONELOG_TLS_CA")),
           Path.of(environment.get("ONELOG_TLS_CERT")), Path.of(environment.get("ONELOG_TLS_KEY"))));
@@ -192,7 +193,7 @@ public final class Driver {
           .setTransactionId(source.transactionId()).setIsSnapshot(source.isSnapshot());
       source.changes().forEach(change -> set.addChangesBuilder().setType(FeedOuterClass.Change.Type.valueOf("TYPE_" + change.type()))
           .setKey(ByteString.copyFromUtf8(change.key())).setValue(change.value()).setDelta(change.delta())
-          .setVersion(change.version()).setExpiresAtMs(convertTime(change.expiresAt())));
+          .setVersion(change.version()).setExpiresAtMs(convertTime(change.expiresAt())).setHasOnExpiry(change.hasOnExpiry()));
     }
     return message.build();
   }

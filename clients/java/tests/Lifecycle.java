@@ -1,9 +1,13 @@
 import com.dorellpay.onelog.CallOptions;
+import com.dorellpay.onelog.ChangeBatch;
+import com.dorellpay.onelog.ChangeFeed;
 import com.dorellpay.onelog.Client;
 import com.dorellpay.onelog.ClientOptions;
+import com.dorellpay.onelog.FeedOptions;
 import com.dorellpay.onelog.NotAppliedException;
 import com.dorellpay.onelog.Operation;
 import com.dorellpay.onelog.RequestException;
+import com.dorellpay.onelog.ScanOptions;
 import com.dorellpay.onelog.StoredRecord;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +22,8 @@ public final class Lifecycle {
     Client client = Client.connect(ClientOptions.ofEndpoints(System.getenv("ONELOG_ENDPOINTS")).withTimeout(Duration.ofMinutes(10)));
     testCallbackMayBlock(client);
     testInterruptEndsCall(client);
-    testInvalidArgumentsAreRefused();
+    testInvalidArgumentsAreRefused(client);
+    testFeedHasWriteBeforeFirstRead(client);
     client.close();
     NotAppliedException refusal = expectException(NotAppliedException.class, () -> client.get("java/closed"));
     expectEqual("client_closed", refusal.getReason());
@@ -48,7 +53,19 @@ public final class Lifecycle {
     expectEqual(true, Thread.interrupted());
   }
 
-  private static void testInvalidArgumentsAreRefused() {
+  private static void testFeedHasWriteBeforeFirstRead(Client client) throws InterruptedException {
+    try (ChangeFeed feed = client.readChanges(FeedOptions.ofPrefix("{java feed}"))) {
+      client.execute(Operation.put("{java feed}first", ""));
+      ChangeBatch batch = feed.readBatch();
+      client.execute(Operation.put("{java feed}second", ""));
+      while (batch.changeSets().isEmpty()) {
+        batch = feed.readBatch();
+      }
+      expectEqual("{java feed}first", batch.changeSets().get(0).changes().get(0).key());
+    }
+  }
+
+  private static void testInvalidArgumentsAreRefused(Client client) {
     List.<Runnable>of(
         () -> Operation.get("\ud800"),
         () -> Operation.get("\udc00\ud800"),
@@ -56,6 +73,8 @@ public final class Lifecycle {
         () -> Operation.put("a", "").ifAbsent().ifVersion(0),
         () -> Operation.delete("a").onExpiry(List.of(Operation.delete("b"))),
         () -> CallOptions.DEFAULT.withTimeout(Duration.ofHours(1)),
+        () -> client.get("a", CallOptions.DEFAULT.withIdempotencyKey("a")),
+        () -> client.scan(ScanOptions.ofPrefix("{a}"), CallOptions.DEFAULT.withIdempotencyKey("a")),
         () -> ClientOptions.ofEndpoints("http://127.0.0.1:7401")
     ).forEach(action -> expectException(IllegalArgumentException.class, action));
   }

@@ -43,6 +43,7 @@ export class Shard {
   standbyTime = 0;
   nextSequence = 1;
   firstUnanswered = 1;
+  outstandingSize = 0;
   readonly #returnedSequences = new Set<number>();
 
   constructor(public replicaIds: number[]) {

@@ -5,10 +5,14 @@ import createHasher from "xxhash-wasm";
 import { checkTimeout, REQUEST_DEFAULTS } from "./call.js";
 import { waitForRouting } from "./discovery.js";
 import { createError, NotAppliedError, type OneLogError } from "./errors.js";
-import { type ChangeBatch, type FeedOptions, readBatches } from "./feed.js";
+import { type ChangeFeed, FEED_TYPES, type FeedOptions, openFeed } from "./feed.js";
 import { parseAddress } from "./framing.js";
 import * as kv from "./generated/onelog/v1/kv.js";
-import { type AppendOptions, type Conditions, type IncrementOptions, Operation, type PutOptions } from "./operation.js";
+import {
+  APPEND_TYPES, type AppendOptions, CONDITION_TYPES, type Conditions, createIncrement, createWrite, getMessages, INCREMENT_TYPES,
+  type IncrementOptions, Operation, PUT_TYPES, type PutOptions,
+} from "./operation.js";
+import { checkArguments, type OptionTypes } from "./options.js";
 import { convertDuration, convertInteger, createRecord, encodeValue, type Integer, type StoredRecord, type Value } from "./record.js";
 import { Router } from "./router.js";
 
@@ -63,6 +67,17 @@ export interface Resolution {
   readonly records: StoredRecord[];
 }
 
+const CONNECT_TYPES: OptionTypes<ConnectOptions> = { endpoints: "checked", clusterId: "checked", tls: "checked", timeoutMs: "number" };
+const CALL_TYPES: OptionTypes<CallOptions> = { timeoutMs: "number", signal: "signal" };
+const READ_TYPES: OptionTypes<ReadOptions> = { ...CALL_TYPES, consistency: "string" };
+const SCAN_TYPES: OptionTypes<ScanOptions> = { ...READ_TYPES, startAfter: "checked", endBefore: "checked", reverse: "boolean", limit: "number" };
+const RESOLVE_TYPES: OptionTypes<Omit<WriteOptions, "idempotencyKey">> = { ...CALL_TYPES, retentionMs: "number" };
+const WRITE_TYPES: OptionTypes<WriteOptions> = { ...RESOLVE_TYPES, idempotencyKey: "checked" };
+const [PUT_CALL_TYPES, DELETE_CALL_TYPES, INCREMENT_CALL_TYPES, APPEND_CALL_TYPES] =
+  [PUT_TYPES, CONDITION_TYPES, INCREMENT_TYPES, APPEND_TYPES].map((types) => ({ ...types, ...WRITE_TYPES }));
+/** The node refuses a consistency in a transaction that writes. */
+const TRANSACT_TYPES = { ...READ_TYPES, ...WRITE_TYPES };
+
 function convertConsistency(consistency: Consistency = "linearizable"): kv.Consistency {
   if (!Object.hasOwn(CONSISTENCIES, consistency)) {
     throw new TypeError(`consistency is "${consistency}", expected linearizable, follower or stale`);
@@ -81,6 +96,7 @@ export class Client {
 
   /** Fetches the cluster's routing. It retries until the timeout, unless no retry can help. */
   static async connect(options: ConnectOptions): Promise<Client> {
+    checkArguments("connect", arguments.length, 1, options, CONNECT_TYPES);
     const endpoints = (typeof options.endpoints === "string" ? options.endpoints.split(",") : options.endpoints).map((text) => text.trim());
     const id = options.clusterId || process.env.ONELOG_CLUSTER_ID || 0n;
     const clusterId = convertInteger("clusterId", typeof id === "string" ? BigInt(id) : id);
@@ -106,39 +122,46 @@ export class Client {
 
   /** Returns the record of key, or undefined if it is absent. */
   async get(key: string, options?: ReadOptions): Promise<StoredRecord | undefined> {
+    checkArguments("get", arguments.length, 2, options, READ_TYPES);
     const record = await this.#executeOperation(Operation.get(key), options);
     return record.version === 0n ? undefined : record;
   }
 
   /** Executes Operation.put, and returns the new version. */
   async put(key: string, value: Value, options?: PutOptions & WriteOptions): Promise<StoredRecord> {
-    return await this.#executeOperation(Operation.put(key, value, options), options);
+    checkArguments("put", arguments.length, 3, options, PUT_CALL_TYPES);
+    return await this.#executeOperation(createWrite(kv.OperationType.PUT, key, value, options), options);
   }
 
   /** Executes Operation.delete. */
   async delete(key: string, options?: Conditions & WriteOptions): Promise<void> {
-    await this.#executeOperation(Operation.delete(key, options), options);
+    checkArguments("delete", arguments.length, 2, options, DELETE_CALL_TYPES);
+    await this.#executeOperation(new Operation(kv.OperationType.DELETE, key, options), options);
   }
 
   /** Executes Operation.increment, and returns the new counter and version. */
   async increment(key: string, delta: Integer, options?: IncrementOptions & WriteOptions): Promise<StoredRecord> {
-    return await this.#executeOperation(Operation.increment(key, delta, options), options);
+    checkArguments("increment", arguments.length, 3, options, INCREMENT_CALL_TYPES);
+    return await this.#executeOperation(createIncrement(key, delta, options), options);
   }
 
   /** Executes Operation.append, and returns the new record's key and version. */
   async append(prefix: string, value: Value, options?: AppendOptions & WriteOptions): Promise<StoredRecord> {
-    return await this.#executeOperation(Operation.append(prefix, value, options), options);
+    checkArguments("append", arguments.length, 3, options, APPEND_CALL_TYPES);
+    return await this.#executeOperation(createWrite(kv.OperationType.APPEND, prefix, value, options), options);
   }
 
   /** Removes every record of the partition of key, without running onExpiry, and the values in its stored results. */
   async erase(key: string, options?: WriteOptions): Promise<void> {
+    checkArguments("erase", arguments.length, 2, options, WRITE_TYPES);
     await this.#executeOperation(new Operation(kv.OperationType.ERASE, key), options);
   }
 
   /** Applies all operations or none, in any shards, and returns one record for each. Later operations see earlier ones. */
   async transact(operations: readonly Operation[], options?: WriteOptions): Promise<StoredRecord[]> {
-    const keys = operations.map(({ key }) => key);
-    const { results } = checkOutcome(await this.#sendOperations(operations, options), keys);
+    checkArguments("transact", arguments.length, 2, options, TRANSACT_TYPES);
+    const [response, keys] = [this.#sendOperations(operations, options), operations.map(({ key }) => key)];
+    const { results } = checkOutcome(await response, keys);
     return keys.map((key, index) => createRecord(key, results[index]));
   }
 
@@ -147,6 +170,7 @@ export class Client {
    * the write's retention, after which an applied write counts as cancelled. A rejection means that nothing was learned.
    */
   async resolve(key: string, idempotencyKey: string, options?: Omit<WriteOptions, "idempotencyKey">): Promise<Resolution> {
+    checkArguments("resolve", arguments.length, 3, options, RESOLVE_TYPES);
     const response = checkOutcome(await this.#sendOperations([new Operation(kv.OperationType.RESOLVE, key)], { ...options, idempotencyKey }));
     const resolution = response.resolution ?? kv.Resolution.create();
     return resolution.outcome === kv.Outcome.APPLIED
@@ -159,6 +183,7 @@ export class Client {
    * 1,000 records is consistent by itself, and has its own timeout.
    */
   async *scan(prefix: string, options: ScanOptions = {}): AsyncGenerator<StoredRecord, void> {
+    checkArguments("scan", arguments.length, 2, options, SCAN_TYPES);
     const { startAfter = "", endBefore = "", reverse = false, limit = Number.MAX_SAFE_INTEGER } = options;
     if (!Number.isSafeInteger(limit) || limit < 0) {
       throw new RangeError(`limit is ${limit}, expected an integer of at least 0`);
@@ -183,9 +208,13 @@ export class Client {
   /**
    * Iterates without end over the batches of committed changes, each once, through node failures. It throws NotAppliedError
    * if it cannot continue, or no node serves it for the client's timeout.
+   *
+   * Awaiting the result returns the feed once it has its position, so that it has every later write. Until the result is
+   * awaited or iterated, or has its position, the client sends no call, which the feed could otherwise miss.
    */
-  readChanges(options: FeedOptions = {}): AsyncGenerator<ChangeBatch, void> {
-    return readBatches(this.#router, options, this.#timeoutMs);
+  readChanges(options: FeedOptions = {}): ChangeFeed & PromiseLike<ChangeFeed> {
+    checkArguments("readChanges", arguments.length, 1, options, FEED_TYPES);
+    return openFeed(this.#router, options, this.#timeoutMs);
   }
 
   async #executeOperation(operation: Operation, options?: ReadOptions & WriteOptions): Promise<StoredRecord> {
@@ -194,9 +223,9 @@ export class Client {
 
   #sendOperations(operations: readonly Operation[], options: ReadOptions & WriteOptions = {}): Promise<kv.Response> {
     const { idempotencyKey, retentionMs, consistency, timeoutMs = this.#timeoutMs, signal } = options;
-    const request = { ...REQUEST_DEFAULTS, operations: operations.map(({ message }) => message), consistency: convertConsistency(consistency) };
+    const request = { ...REQUEST_DEFAULTS, operations: getMessages("operations", operations), consistency: convertConsistency(consistency) };
     if (idempotencyKey !== undefined || retentionMs !== undefined) {
-      const key = encodeValue("idempotencyKey", idempotencyKey ?? "");
+      const key = encodeValue("idempotencyKey", idempotencyKey === undefined ? "" : idempotencyKey);
       request.idempotency = { ...IDEMPOTENCY_DEFAULTS, key, retentionMs: convertDuration("retentionMs", retentionMs) };
     }
     return this.#router.executeRequest(request, timeoutMs, signal);

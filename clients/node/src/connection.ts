@@ -16,6 +16,7 @@ const [SUSPECT_TICKS, PING_TICKS, SILENCE_TICKS] = [12, 15, 100];
 /** With 128 operations in each request, a batch then stays within the node's limits. */
 const [MAX_BATCH_COUNT, MAX_BATCH_SIZE] = [512, 1 << 20];
 const CREDIT_LIFETIME_MS = 1000;
+const CLOCK_STEP_MS = 24 * 3600_000;
 const REQUESTS_FIELD = 1;
 
 export function getBackoff(failureCount: number, minMs: number, maxMs: number): number {
@@ -64,6 +65,7 @@ export class Connection {
   #shedCounts = { read: 0, write: 0, hot: 0 };
   #hotSlot = 0;
   #receiveTime = 0;
+  #clockOffsetMs = 0;
 
   constructor(listener: Listener, readonly node: Node, target: Target) {
     this.#listener = listener;
@@ -90,6 +92,10 @@ export class Connection {
 
   isShedding(): boolean {
     return this.#credits.count > 0;
+  }
+
+  stepClock(): void {
+    this.#clockOffsetMs += CLOCK_STEP_MS;
   }
 
   addCall(call: Call): void {
@@ -145,7 +151,7 @@ export class Connection {
   /** requests has the batch's encoded requests. */
   sendBatch(fields: Partial<kv.RequestBatch>, requests = new BinaryWriter(), now = performance.now()): void {
     const batch = kv.RequestBatch.create(fields);
-    batch.sentAtMs = BigInt(Math.floor(now) + 1);
+    batch.sentAtMs = BigInt(Math.floor(now) + 1 + this.#clockOffsetMs);
     batch.hasCredits = now < this.#listener.hasCreditsUntil;
     ({ read: batch.shedReadCount, write: batch.shedWriteCount, hot: batch.shedHotCount } = this.#shedCounts);
     [this.#shedCounts, this.isAwaiting] = [{ read: 0, write: 0, hot: 0 }, true];

@@ -7,17 +7,18 @@ import { shuffleItems } from "./discovery.js";
 import { NotAppliedError } from "./errors.js";
 import { describeError, dialNode, encodeFrame, FEED_MAGIC, readFrames } from "./framing.js";
 import * as feed from "./generated/onelog/v1/feed.js";
+import type { OptionTypes } from "./options.js";
 import { convertTime, copyBytes, encodeValue } from "./record.js";
 import type { Router } from "./router.js";
 
-/** A node sends a batch every second. */
-const SILENCE_TIMEOUT_MS = 10_000;
+/** A node sends a batch every second. A third of the client's timeout applies within these bounds. */
+const [MIN_SILENCE_TIMEOUT_MS, MAX_SILENCE_TIMEOUT_MS] = [2000, 10_000];
 
 export interface FeedOptions {
   /** Only keys with this prefix. */
   prefix?: string;
   /** The cursor of the last batch that was processed. Without one, the feed starts now. */
-  cursor?: string;
+  cursor?: string | null;
   /** Without a cursor, the feed starts with the existing records. */
   fromSnapshot?: boolean;
   /** consumerCount consumers share the shards, and this is the one with consumerIndex, from 0. */
@@ -25,6 +26,18 @@ export interface FeedOptions {
   consumerCount?: number;
   /** Makes the iteration throw the signal's reason. */
   signal?: AbortSignal;
+}
+
+/** @internal */
+export const FEED_TYPES: OptionTypes<FeedOptions> = {
+  prefix: "checked", cursor: "checked", fromSnapshot: "boolean", consumerIndex: "number", consumerCount: "number", signal: "signal",
+};
+
+/** It ends only with an error. After one, a further read tries again from the same position. */
+export interface ChangeFeed extends AsyncIterableIterator<ChangeBatch> {
+  next(): Promise<IteratorYieldResult<ChangeBatch>>;
+  /** Closes the feed, as does leaving a "for await" loop. */
+  return(value?: undefined): Promise<IteratorReturnResult<undefined>>;
 }
 
 /** The new state of one record. */
@@ -37,6 +50,8 @@ export interface Change {
   /** 0 after a removal. */
   readonly version: bigint;
   readonly expiresAt: Date | undefined;
+  /** If set, the record stays after expiresAt, until a change removes it. */
+  readonly hasOnExpiry: boolean;
 }
 
 /** What one request has changed in one shard. */
@@ -60,45 +75,137 @@ export interface ChangeBatch {
 }
 
 function convertChangeSet(source: feed.ChangeSet): ChangeSet {
-  const changes = source.changes.map(({ type, key, value, delta, version, expiresAtMs }) => ({
+  const changes = source.changes.map(({ type, key, value, delta, version, expiresAtMs, hasOnExpiry }) => ({
     type: feed.Change_Type[type].toLowerCase() as Change["type"],
-    key: copyBytes(key).toString(), value: copyBytes(value), delta, version, expiresAt: convertTime(expiresAtMs),
+    key: copyBytes(key).toString(), value: copyBytes(value), delta, version, expiresAt: convertTime(expiresAtMs), hasOnExpiry,
   }));
   const { shard, index: logIndex, timeMs, idempotencyKey, transactionId, isSnapshot } = source;
   return { shard, logIndex, time: new Date(Number(timeMs)), idempotencyKey: copyBytes(idempotencyKey).toString(), transactionId, isSnapshot, changes };
 }
 
-/** @internal */
-export async function* readBatches(router: Router, options: FeedOptions, timeoutMs: number): AsyncGenerator<ChangeBatch, void> {
-  const request = feed.ChangesRequest.create({ ...options, prefix: encodeValue("prefix", options.prefix ?? "") });
-  const signal = options.signal ? AbortSignal.any([options.signal, router.closing.signal]) : router.closing.signal;
-  let [deadline, failureCount, untried] = [performance.now() + timeoutMs, 0, [] as string[]];
-  while (!signal.aborted) {
-    untried = untried.length > 0 ? untried : shuffleItems(router.listAddresses());
-    const [address, frame] = [untried.pop()!, encodeFrame(feed.ChangesRequest.encode(request).finish())];
-    try {
-      const socket = dialNode(address, router.target.secureContext, FEED_MAGIC, router.target.clusterId);
-      socket.write(frame);
-      for await (const body of readFrames(socket, SILENCE_TIMEOUT_MS, signal)) {
-        const { changeSets, cursor, cut, failure } = feed.ChangeBatch.decode(body);
-        if (failure) {
-          const isTransient = failure.code === "unavailable" || failure.code === "overloaded";
-          throw isTransient ? new Error(failure.message) : new NotAppliedError(failure.code, undefined, failure.message);
-        }
-        request.cursor = cursor || request.cursor;
-        yield { changeSets: changeSets.map(convertChangeSet), cursor: request.cursor, cutTime: cut && new Date(Number(cut.timeMs)) };
-        [deadline, failureCount] = [performance.now() + timeoutMs, 0];
-      }
-    } catch (error) {
-      if (error instanceof NotAppliedError) {
-        throw error;
-      } else if (performance.now() >= deadline && !signal.aborted) {
-        throw new NotAppliedError("unavailable", "connection_failed", `${address}: ${describeError(error)}`);
-      }
+/**
+ * Receives the batches of one feed, through node failures.
+ *
+ * Invariants:
+ * - A new connection continues after the last batch that was received, and each batch is returned once, in order.
+ * - A failure before the first position is permanent, because a later start would omit changes.
+ */
+class FeedReader implements ChangeFeed {
+  /** The first batch of a feed that starts now, until it is returned. */
+  start: Promise<ChangeBatch> | undefined;
+  readonly #router: Router;
+  readonly #request: feed.ChangesRequest;
+  readonly #timeoutMs: number;
+  readonly #userSignal: AbortSignal | undefined;
+  readonly #closing = new AbortController();
+  readonly #signal: AbortSignal;
+  #frames: AsyncGenerator<Buffer, never> | undefined;
+  #lastRead: Promise<unknown> = Promise.resolve();
+  #untried: string[] = [];
+  #address = "";
+  /** These count from the first failure since the last cut or new cursor, or from the start without a position. */
+  #failureCount = 0;
+  #deadline = Infinity;
+
+  constructor(router: Router, { signal, prefix = "", cursor, ...options }: FeedOptions, timeoutMs: number) {
+    if (typeof (cursor ?? "") !== "string") {
+      throw new TypeError(`cursor has the type ${typeof cursor}, expected a string`);
     }
-    router.requestRefresh();
-    await sleep(getBackoff(failureCount++, 200, 2000), undefined, { signal }).catch(() => {});
+    this.#request = feed.ChangesRequest.create({ ...options, prefix: encodeValue("prefix", prefix), cursor: cursor ?? "" });
+    // This refuses numbers that are out of range.
+    feed.ChangesRequest.encode(this.#request);
+    [this.#router, this.#timeoutMs, this.#userSignal] = [router, timeoutMs, signal];
+    this.#signal = AbortSignal.any([router.closing.signal, this.#closing.signal, ...(signal ? [signal] : [])]);
+    if (!this.#request.cursor && !this.#request.fromSnapshot) {
+      this.#deadline = performance.now() + timeoutMs;
+      this.start = this.#receiveBatch();
+      router.startingFeeds.add(this);
+      void this.start.catch(() => {}).then(() => router.startingFeeds.delete(this));
+    }
   }
-  options.signal?.throwIfAborted();
-  throw new NotAppliedError("unavailable", "client_closed", "the client is closed");
+
+  [Symbol.asyncIterator](): this {
+    return this;
+  }
+
+  next(): Promise<IteratorYieldResult<ChangeBatch>> {
+    this.#router.startingFeeds.delete(this);
+    const read = this.#lastRead.then(async () => {
+      this.#throwIfClosed();
+      const value = await (this.start ?? this.#receiveBatch());
+      this.start = undefined;
+      return { done: false as const, value };
+    });
+    this.#lastRead = read.catch(() => {});
+    return read;
+  }
+
+  return(): Promise<IteratorReturnResult<undefined>> {
+    this.#closing.abort();
+    return Promise.resolve({ done: true, value: undefined });
+  }
+
+  #throwIfClosed(): void {
+    this.#userSignal?.throwIfAborted();
+    if (this.#signal.aborted) {
+      throw new NotAppliedError("unavailable", "client_closed", "the client or the feed is closed");
+    }
+  }
+
+  async #receiveBatch(): Promise<ChangeBatch> {
+    for (;;) {
+      this.#throwIfClosed();
+      try {
+        this.#frames ??= this.#connectNode();
+        return this.#acceptBatch(feed.ChangeBatch.decode((await this.#frames.next()).value));
+      } catch (error) {
+        await this.#frames?.throw(error).catch(() => {});
+        [this.#frames, this.#deadline] = [undefined, Math.min(this.#deadline, performance.now() + this.#timeoutMs)];
+        if (error instanceof NotAppliedError) {
+          throw error;
+        } else if (performance.now() >= this.#deadline && !this.#signal.aborted) {
+          this.#deadline = Infinity;
+          throw new NotAppliedError("unavailable", "connection_failed", `${this.#address}: ${describeError(error)}`);
+        }
+      }
+      this.#router.requestRefresh();
+      await sleep(getBackoff(this.#failureCount++, 200, 2000), undefined, { signal: this.#signal }).catch(() => {});
+    }
+  }
+
+  #connectNode(): AsyncGenerator<Buffer, never> {
+    this.#untried = this.#untried.length > 0 ? this.#untried : shuffleItems(this.#router.listAddresses());
+    this.#address = this.#untried.pop()!;
+    const socket = dialNode(this.#address, this.#router.target.secureContext, FEED_MAGIC, this.#router.target.clusterId);
+    socket.write(encodeFrame(feed.ChangesRequest.encode(this.#request).finish()));
+    return readFrames(socket, Math.min(Math.max(this.#timeoutMs / 3, MIN_SILENCE_TIMEOUT_MS), MAX_SILENCE_TIMEOUT_MS), this.#signal);
+  }
+
+  #acceptBatch({ changeSets, cursor, cut, failure }: feed.ChangeBatch): ChangeBatch {
+    if (failure) {
+      const isTransient = failure.code === "unavailable" || failure.code === "overloaded";
+      throw isTransient ? new Error(failure.message) : new NotAppliedError(failure.code, undefined, failure.message);
+    }
+    const batch = { changeSets: changeSets.map(convertChangeSet), cursor, cutTime: cut && new Date(Number(cut.timeMs)) };
+    // A node that can read no shard still repeats the cursor.
+    if (cut || cursor !== this.#request.cursor) {
+      [this.#failureCount, this.#deadline] = [0, Infinity];
+    }
+    this.#request.cursor = cursor;
+    return batch;
+  }
+}
+
+/** @internal */
+export function openFeed(router: Router, options: FeedOptions, timeoutMs: number): ChangeFeed & PromiseLike<ChangeFeed> {
+  const reader = new FeedReader(router, options, timeoutMs);
+  return {
+    next: () => reader.next(),
+    return: () => reader.return(),
+    [Symbol.asyncIterator]: () => reader,
+    then(onFulfilled, onRejected) {
+      router.startingFeeds.delete(reader);
+      return Promise.resolve(reader.start).then(() => reader).then(onFulfilled, onRejected);
+    },
+  };
 }

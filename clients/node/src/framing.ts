@@ -75,16 +75,18 @@ export class FrameSplitter {
   }
 }
 
-/** Yields the bodies of the socket's frames. It ends only with an error, also after timeoutMs without a byte. */
+/** Yields the bodies of the socket's frames. It ends only with an error, also after it has waited timeoutMs for a byte. */
 export async function* readFrames(socket: net.Socket, timeoutMs: number, signal: AbortSignal): AsyncGenerator<Buffer, never> {
   const splitter = new FrameSplitter();
   const abort = () => socket.destroy(new Error("aborted"));
-  socket.on("error", () => {}).setTimeout(timeoutMs, () => socket.destroy(new Error("the node does not answer")));
+  socket.on("error", () => {}).on("timeout", () => socket.destroy(new Error("the node does not answer"))).setTimeout(timeoutMs);
   signal.addEventListener("abort", abort);
   try {
     signal.throwIfAborted();
     for await (const chunk of socket) {
+      socket.setTimeout(0);
       yield* splitter.addChunk(chunk as Buffer);
+      socket.setTimeout(timeoutMs);
     }
     throw new Error("the node has closed the connection, as it does if it requires TLS or is stopping");
   } finally {

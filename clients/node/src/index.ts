@@ -12,7 +12,7 @@
 export { Client } from "./client.js";
 export type { CallOptions, ConnectOptions, Consistency, ReadOptions, Resolution, ScanOptions, WriteOptions } from "./client.js";
 export { ConditionFailedError, NotAppliedError, OneLogError, RequestError, UnknownOutcomeError } from "./errors.js";
-export type { Change, ChangeBatch, ChangeSet, FeedOptions } from "./feed.js";
+export type { Change, ChangeBatch, ChangeFeed, ChangeSet, FeedOptions } from "./feed.js";
 export { Operation } from "./operation.js";
 export type { AppendOptions, Conditions, IncrementOptions, PutOptions, TtlOptions } from "./operation.js";
 export type { Integer, StoredRecord, Value } from "./record.js";

@@ -24,10 +24,10 @@ export interface StoredRecord {
 
 const EMPTY = Buffer.alloc(0);
 
-/** Refuses a lone surrogate, with which different strings would have the same bytes. */
+/** Returns bytes that the caller cannot change. Refuses a lone surrogate, with which different strings would have the same bytes. */
 export function encodeValue(name: string, value: Value): Uint8Array {
   if (value instanceof Uint8Array) {
-    return value;
+    return Buffer.from(value);
   } else if (typeof value !== "string" || !value.isWellFormed()) {
     throw new TypeError(`${name} is neither a well-formed string nor a Uint8Array`);
   }

@@ -36,12 +36,15 @@ const ABORTED_FAILURE = createFailure(ErrorCode.TIMEOUT, "the caller has aborted
  *
  * Invariants:
  * - An unfinished call is in #calls, and either in one connection or in #delayed. It finishes exactly once.
+ * - The certificate never changes, because target has a secure context of its own. So there is one session namespace.
  * - All attempts of a write have one identity. Its expiry changes only while no attempt can have taken effect.
  * - A write for which isUnknown is set never finishes as not applied, except with one of DEFINITE_CODES.
  */
 export class Router implements Listener {
   readonly closing = new AbortController();
   hasCreditsUntil = 0;
+  /** No attempt is sent while this has a feed that must get its position first. */
+  readonly startingFeeds = new Set<object>();
   readonly #hashBytes: (bytes: Uint8Array) => bigint;
   readonly #clientId = randomBytes(8).readBigUInt64LE() || 1n;
   readonly #shards: Shard[];
@@ -82,6 +85,7 @@ export class Router implements Listener {
       signal?.addEventListener("abort", abort);
       this.#calls.add(call);
       this.#outstandingSize += call.encoded.length + CALL_OVERHEAD;
+      shard.outstandingSize += call.encoded.length + CALL_OVERHEAD;
       const refusal = signal?.aborted ? ABORTED_FAILURE : this.#refuseCall(call);
       if (refusal) {
         return this.#failCall(call, refusal);
@@ -105,12 +109,18 @@ export class Router implements Listener {
     } else if (operationCount > MAX_OPERATION_COUNT || size > MAX_REQUEST_SIZE) {
       return createFailure(ErrorCode.TOO_LARGE,
         `the request has ${operationCount} operations and ${size} bytes, and the limits are ${MAX_OPERATION_COUNT} and ${MAX_REQUEST_SIZE}`);
-    } else if (this.#outstandingSize > MAX_OUTSTANDING_SIZE) {
+    } else if (this.#outstandingSize > MAX_OUTSTANDING_SIZE && !this.#hasReservedMemory(call)) {
       return createFailure(ErrorCode.OVERLOADED, `unanswered requests exceed ${MAX_OUTSTANDING_SIZE} bytes`, RefusalReason.CLIENT_MEMORY);
     } else if (this.#nodes.get(leaderId)?.connection?.shedCall(call)) {
       return createFailure(ErrorCode.OVERLOADED, `node ${leaderId} has asked this client to send fewer requests`, RefusalReason.CLIENT_BACKLOG);
     }
     return undefined;
+  }
+
+  /** Beyond the limit, only shards below an equal share are admitted, so that failed shards exclude no other. */
+  #hasReservedMemory({ shard, encoded }: Call): boolean {
+    const earlierSize = shard.outstandingSize - encoded.length - CALL_OVERHEAD;
+    return earlierSize * this.#shards.length < MAX_OUTSTANDING_SIZE && this.#outstandingSize <= 2 * MAX_OUTSTANDING_SIZE;
   }
 
   listAddresses(): string[] {
@@ -133,7 +143,10 @@ export class Router implements Listener {
     const { shard } = call;
     let nodeId = shard.leaderId;
     call.term = shard.term;
-    if (call.acceptsFollower) {
+    if (this.startingFeeds.size > 0) {
+      this.#delayed.set(call, now);
+      return;
+    } else if (call.acceptsFollower) {
       nodeId = this.#getNextReplica(shard, shard.replicaIds[Math.floor(Math.random() * shard.replicaIds.length)], now);
     } else if (shard.isLeaderless && now < shard.probeTimes[call.kind]) {
       this.#delayed.set(call, now);
@@ -229,7 +242,12 @@ export class Router implements Listener {
       return this.#sendAttempt(call, now);
     }
     call.isUnknown ||= outcome !== Outcome.NOT_APPLIED && call.kind === "write";
-    if (TRANSIENT_CODES.includes(failure.code)) {
+    if (failure.reason === RefusalReason.ABANDONED) {
+      // The node overestimates the delay if this machine was suspended. Otherwise the deadline ends the call.
+      connection.stepClock();
+      call.lastError = failure;
+      this.#delayed.set(call, now + getBackoff(call.failureCount++, 10, 80));
+    } else if (TRANSIENT_CODES.includes(failure.code)) {
       this.#retryCall(call, connection.node.id, failure, now);
     } else if (failure.code === ErrorCode.OVERLOADED && (call.isUnknown || this.#takeRetry(call, connection))) {
       call.lastError = failure;
@@ -314,6 +332,7 @@ export class Router implements Listener {
   #finishCall(call: Call, response: kv.Response): void {
     this.#calls.delete(call);
     this.#outstandingSize -= call.encoded.length + CALL_OVERHEAD;
+    call.shard.outstandingSize -= call.encoded.length + CALL_OVERHEAD;
     call.releaseCredit();
     if (call.sequence > 0) {
       call.shard.releaseSequence(call.sequence);

@@ -10,7 +10,7 @@ import * as kv from "../src/generated/onelog/v1/kv.js";
 
 const { ONELOG_ENDPOINTS = "", ONELOG_TLS_CA, ONELOG_TLS_CERT = "", ONELOG_TLS_KEY = "" } = process.env;
 const tls = ONELOG_TLS_CA ? { ca: readFileSync(ONELOG_TLS_CA), cert: readFileSync(ONELOG_TLS_CERT), key: readFileSync(ONELOG_TLS_KEY) } : undefined;
-const client = await onelog.Client.connect({ endpoints: ONELOG_ENDPOINTS, tls, timeoutMs: 600_000 });
+const client = await onelog.Client.connect({ endpoints: ONELOG_ENDPOINTS, tls, timeoutMs: Number(process.env.ONELOG_TIMEOUT_MS) });
 
 const decodeText = (bytes: Uint8Array) => Buffer.from(bytes).toString();
 const convertDate = (date?: Date) => BigInt(date?.getTime() ?? 0);
@@ -22,15 +22,16 @@ function callMethod<Result>(
 ): Result {
   const { type, key, value, delta, min, max, condition, expectedVersion, expectedValue, ttlMs, onExpiry } = operation;
   const options = {
-    ...callOptions, min, max, omitResult: operation.omitsResults, ttlMs: Number(ttlMs) || undefined,
-    ifAbsent: condition === kv.Condition.ABSENT, ifPresent: condition === kv.Condition.PRESENT,
+    ...callOptions, min, max, omitResult: operation.omitsResults || undefined, ttlMs: Number(ttlMs) || undefined,
+    ifAbsent: condition === kv.Condition.ABSENT || undefined, ifPresent: condition === kv.Condition.PRESENT || undefined,
     ifVersion: condition === kv.Condition.VERSION ? expectedVersion : undefined,
     ifValue: condition === kv.Condition.VALUE ? expectedValue : undefined,
-    onExpiry: kv.OperationList.decode(onExpiry).operations.map((step) => callMethod(onelog.Operation, step)),
+    onExpiry: onExpiry.length > 0 ? kv.OperationList.decode(onExpiry).operations.map((step) => callMethod(onelog.Operation, step)) : undefined,
   };
   const name = kv.OperationType[type].split("_")[0].toLowerCase() as keyof typeof receiver;
   const extras: Record<string, unknown[]> = { put: [value], append: [value], increment: [delta] };
-  return Reflect.apply(receiver[name], receiver, [decodeText(key), ...(extras[name] ?? []), options]) as Result;
+  const hasOptions = Object.values(options).some((option) => option !== undefined);
+  return Reflect.apply(receiver[name], receiver, [decodeText(key), ...(extras[name] ?? []), ...(hasOptions ? [options] : [])]) as Result;
 }
 
 function convertRecord(record?: onelog.StoredRecord | void): kv.Result {
@@ -52,7 +53,7 @@ function convertError(error: unknown): kv.Response {
 async function executeRequest({ operations, scan, idempotency, consistency, timeoutMs }: kv.Request): Promise<kv.Response> {
   const options = {
     timeoutMs, idempotencyKey: idempotency && decodeText(idempotency.key), retentionMs: Number(idempotency?.retentionMs) || undefined,
-    consistency: kv.Consistency[scan?.consistency ?? consistency].toLowerCase() as onelog.Consistency,
+    consistency: (scan?.consistency ?? consistency) ? kv.Consistency[scan?.consistency ?? consistency].toLowerCase() as onelog.Consistency : undefined,
   };
   const response = kv.Response.create({ outcome: kv.Outcome.APPLIED });
   if (scan) {
@@ -63,7 +64,7 @@ async function executeRequest({ operations, scan, idempotency, consistency, time
   } else if (operations.length !== 1 || operations[0].type === kv.OperationType.CHECK) {
     response.results = (await client.transact(operations.map((step) => callMethod(onelog.Operation, step)), options)).map(convertRecord);
   } else if (operations[0].type === kv.OperationType.RESOLVE) {
-    const { error, records } = await client.resolve(decodeText(operations[0].key), options.idempotencyKey!, options);
+    const { error, records } = await client.resolve(decodeText(operations[0].key), options.idempotencyKey!, { timeoutMs, retentionMs: options.retentionMs });
     const status = error ? convertError(error) : { ...response, results: records.map(convertRecord) };
     Object.assign(response, { resolution: kv.Resolution.create(status), results: status.results, failedIndex: status.failedIndex });
   } else {

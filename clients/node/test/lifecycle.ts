@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { createRequire } from "node:module";
 import { test, type TestContext } from "node:test";
 
-import { Client, NotAppliedError } from "@dorellpay/onelog";
+import { Client, NotAppliedError, Operation } from "@dorellpay/onelog";
 
 async function connectClient(context: TestContext): Promise<Client> {
   const client = await Client.connect({ endpoints: process.env.ONELOG_ENDPOINTS!, timeoutMs: 600_000 });
@@ -50,6 +50,60 @@ await test("invalid arguments are refused", async (context) => {
   await assert.rejects(client.put("a", "", { ifAbsent: true, ifVersion: 0 }), /at most one/);
   await assert.rejects(client.get("a", { timeoutMs: 0 }), /timeoutMs/);
   await assert.rejects(Client.connect({ endpoints: "http://127.0.0.1:7401" }), /HOST:PORT/);
+});
+
+await test("an operation keeps the value that its buffer had", async (context) => {
+  const [client, value] = [await connectClient(context), Buffer.from("first")];
+  const operations = [Operation.put(context.name, value), Operation.check(context.name, { ifValue: value }), Operation.get(context.name)];
+  value.fill("x");
+  assert.equal((await client.transact(operations))[2].value.toString(), "first");
+});
+
+await test("arguments that a method does not use are refused", async (context) => {
+  const [client, key] = [await connectClient(context), context.name];
+  const refund = Operation.increment(key, 25);
+  const calls: [object, string, ...unknown[]][] = [
+    [client, "put", key, "", { ttlMs: 1000, onExpiry: refund }], [client, "put", key, "", { ttlMs: 1000, onExpiry: [[refund]] }],
+    [client, "put", key, "", { ttlMs: new Date() }], [client, "put", key, "", { ttlMs: "1000" }], [client, "put", key, "", { ifAbsent: "false" }],
+    [client, "put", key, "", {}, { idempotencyKey: "a" }], [client, "put", key, "", new Map()], [client, "put", key, "", null],
+    [client, "increment", key, 1, { idempotency_key: "a" }], [client, "increment", key, 1, { onExpiry: [refund] }], [client, "increment", key, 1, 0n],
+    [client, "append", key, "", { onExpiry: [refund] }], [client, "delete", key, { min: 0 }], [client, "erase", key, { ifVersion: 1 }],
+    [client, "transact", [refund], "payment/2"], [client, "transact", [refund], { min: 0 }], [client, "transact", refund], [client, "transact", [{ key }]],
+    [client, "get", key, { idempotencyKey: "a" }], [client, "resolve", key, "a", { idempotencyKey: "b" }],
+    [client, "readChanges", "prefix"], [client, "readChanges", { from_snapshot: true }], [client, "readChanges", { cursor: 0 }],
+    [Operation, "increment", key, -500n, 0n], [Operation, "increment", key, 1, { idempotencyKey: "a" }], [Operation, "get", key, { ifVersion: 1 }],
+    [Client, "connect", { endpoints: process.env.ONELOG_ENDPOINTS, ssl: {} }],
+  ];
+  for (const [index, [receiver, name, ...values]] of calls.entries()) {
+    const method = Reflect.get(receiver, name) as () => unknown;
+    await assert.rejects(Promise.resolve().then(() => Reflect.apply(method, receiver, values) as unknown), TypeError, `call ${index} of ${name}`);
+  }
+  await assert.rejects(client.scan("{a}", { start_after: "a" } as never).next(), TypeError);
+  assert.equal(await client.get(key), undefined);
+});
+
+await test("a feed has a write that precedes its first iteration", async (context) => {
+  const [client, prefix] = [await connectClient(context), "{node feed}"];
+  await client.get("connected");
+  for (const isAwaited of [false, true]) {
+    const batches = isAwaited ? await client.readChanges({ prefix }) : client.readChanges({ prefix });
+    await client.put(prefix + "first", "");
+    await batches.next();
+    await client.put(prefix + "second", "");
+    for await (const { changeSets } of batches) {
+      if (changeSets.length > 0) {
+        assert.equal(changeSets[0].changes[0].key, prefix + "first");
+        break;
+      }
+    }
+    await assert.rejects(batches.next(), { reason: "client_closed" });
+  }
+});
+
+await test("a feed repeats its error instead of ending", async (context) => {
+  const batches = (await connectClient(context)).readChanges({ cursor: "damaged" });
+  await assert.rejects(batches.next(), { code: "invalid" });
+  await assert.rejects(batches.next(), { code: "invalid" });
 });
 
 await test("CommonJS can load the package", () => {

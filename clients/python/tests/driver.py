@@ -17,7 +17,7 @@ from onelog.v1 import feed_pb2 as feed, kv_pb2 as kv
 # With PYTHONUNBUFFERED, a write to sys.stdout.buffer can be partial.
 OUTPUT = open(sys.stdout.fileno(), "wb", closefd=False)
 BOUNDS = ("min", "max")
-ENDPOINTS = os.environ["ONELOG_ENDPOINTS"]
+ENDPOINTS, TIMEOUT = os.environ["ONELOG_ENDPOINTS"], int(os.environ["ONELOG_TIMEOUT_MS"]) / 1000
 OPERATION_CLASSES: dict[str, Any] = {
     "get": onelog.Get, "put": onelog.Put, "delete": onelog.Delete, "increment": onelog.Increment,
     "check": onelog.Check, "append": onelog.Append,
@@ -133,7 +133,8 @@ def print_batch(batch: onelog.ChangeBatch) -> None:
             is_snapshot=source.is_snapshot).changes
         for change in source.changes:
             changes.add(type="TYPE_" + change.type.upper(), key=change.key.encode(), value=change.value,
-                        delta=change.delta, version=change.version, expires_at_ms=convert_time(change.expires_at))
+                        delta=change.delta, version=change.version, expires_at_ms=convert_time(change.expires_at),
+                        has_on_expiry=change.has_on_expiry)
     print_message(message)
 
 
@@ -156,7 +157,7 @@ def serve_with_threads() -> None:
                 print_batch(batch)
 
     with ThreadPoolExecutor(100) as pool:
-        with onelog.Client.connect(ENDPOINTS, tls=load_tls(), timeout=600) as client:
+        with onelog.Client.connect(ENDPOINTS, tls=load_tls(), timeout=TIMEOUT) as client:
             print("ready", flush=True)
             changes = [pool.submit(print_changes) for _ in sys.argv[2:]]
             for line in sys.stdin.buffer:
@@ -179,7 +180,7 @@ async def serve_with_asyncio() -> None:
     lines = asyncio.StreamReader(limit=64 << 20)
     await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(lines), sys.stdin)
     async with asyncio.TaskGroup() as group:
-        async with await onelog.AsyncClient.connect(ENDPOINTS, tls=load_tls(), timeout=600) as client:
+        async with await onelog.AsyncClient.connect(ENDPOINTS, tls=load_tls(), timeout=TIMEOUT) as client:
             print("ready", flush=True)
             if sys.argv[2:]:
                 group.create_task(print_changes())

@@ -18,6 +18,11 @@ SLOT_COUNT = 65535
 _DEFAULT_RETENTION_MS = 24 * 3600_000
 
 
+def check_timeout(timeout: float) -> None:
+    if not 0 < timeout <= MAX_TIMEOUT:
+        raise ValueError(f"timeout is {timeout}, expected more than 0 and at most {MAX_TIMEOUT} seconds")
+
+
 def get_slot(key: bytes) -> int:
     start = key.find(b"{") + 1
     end = key.find(b"}", start) if start else 0
@@ -40,6 +45,7 @@ class Shard:
         # A lost standby is replaced at this random time, so that not all clients dial at once, or after silence.
         self.standby_time = 0.0
         self.next_sequence = self.first_unanswered = 1
+        self.outstanding_size = 0
         self._returned_sequences: set[int] = set()
 
     def release_sequence(self, sequence: int) -> None:
@@ -55,13 +61,12 @@ class Call:
     __slots__ = (
         "request", "size", "is_read", "accepts_follower", "has_key", "on_done", "start_time", "wall_start_time",
         "deadline", "shard", "sequence", "connection", "request_id", "term", "is_unknown", "last_error",
-        "failure_count", "overload_count", "renewal_count", "slot", "credits",
+        "failure_count", "overload_count", "renewal_count", "slot", "credits", "session_namespace",
     )
     shard: Shard
 
     def __init__(self, request: kv.Request, timeout: float, on_done: Callable[[kv.Response], None]) -> None:
-        if not 0 < timeout <= MAX_TIMEOUT:
-            raise ValueError(f"timeout is {timeout}, expected more than 0 and at most {MAX_TIMEOUT} seconds")
+        check_timeout(timeout)
         self.request, self.size, self.on_done = request, request.ByteSize(), on_done
         self.start_time, self.wall_start_time = time.monotonic(), time.time()
         self.deadline = self.start_time + timeout
@@ -80,7 +85,7 @@ class Call:
         self.last_error: kv.Error | None = None
         # Set once an attempt of a write may have taken effect without a known result.
         self.is_unknown = False
-        self.sequence = self.request_id = self.term = 0
+        self.sequence = self.request_id = self.term = self.session_namespace = 0
         self.failure_count = self.overload_count = self.renewal_count = 0
 
     def release_credit(self) -> None:
@@ -98,6 +103,13 @@ class Call:
         session.client_id, session.first_unanswered = client_id, shard.first_unanswered
         session.sequence = self.sequence = shard.next_sequence
         shard.next_sequence += 1
+
+    def bind_session(self, namespace: int) -> bool:
+        """Reports whether the next attempt may use namespace, which is 0 if the node has named none."""
+        if self.is_unknown and namespace and self.session_namespace not in (0, namespace):
+            return False
+        self.session_namespace = namespace or self.session_namespace
+        return True
 
     def set_expiry(self, start_ms: int) -> None:
         """Makes the shard refuse attempts that could outlast the stored result. start_ms is in cluster time."""

@@ -1,23 +1,24 @@
 """The asyncio client, and the synchronous client that runs the same router in a thread."""
 
 import asyncio
-import contextlib
 import functools
 import os
 import ssl
+import sys
 import threading
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Coroutine, Generator, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator, Sequence
 from concurrent.futures import Future
 from typing import Any, Concatenate, ParamSpec, TypeVar
 
 from . import _feed, _requests
-from ._call import Call
+from ._call import Call, check_timeout
 from ._discovery import wait_for_routing
-from ._errors import NotAppliedError, OneLogError
-from ._feed import ChangeBatch
+from ._errors import OneLogError, UnknownOutcomeError
+from ._feed_iterators import AsyncChangeFeed, ChangeFeed
 from ._framing import get_dial_arguments
+from ._process import get_process_identity
 from ._requests import Plan
-from ._router import Router
+from ._router import Router, create_closed_error
 from ._thread import RouterThread
 from .v1 import feed_pb2 as feed, kv_pb2 as kv
 
@@ -30,6 +31,7 @@ async def _connect_router(
 ) -> Router:
     addresses = [address.strip() for address in (endpoints.split(",") if isinstance(endpoints, str) else endpoints)]
     cluster_id = int(cluster_id or os.environ.get("ONELOG_CLUSTER_ID") or 0)
+    check_timeout(timeout)
     for address in addresses:
         get_dial_arguments(address, tls)
     if len(addresses) != 1 and not (addresses and cluster_id):
@@ -37,6 +39,11 @@ async def _connect_router(
     if tls:
         tls.set_alpn_protocols(["h2"])
     return Router(await wait_for_routing(addresses, cluster_id, tls, timeout), addresses, tls)
+
+
+async def _copy_router(parent: Router) -> Router:
+    """Returns a router with the routing of parent, and a session and connections of its own."""
+    return Router(parent.copy_routing(), parent.endpoints, parent.tls)
 
 
 def _bind_async(plan: Callable[P, Plan[T]]) -> Callable[Concatenate["AsyncClient", P], Coroutine[Any, Any, T]]:
@@ -82,36 +89,26 @@ def _bind_pages(plan_pages: Callable[P, Iterator[Plan[list[T]]]]) -> Callable[Co
 
 def _bind_async_feed(
     create_request: Callable[P, feed.ChangesRequest]
-) -> Callable[Concatenate["AsyncClient", P], AsyncGenerator[ChangeBatch, None]]:
+) -> Callable[Concatenate["AsyncClient", P], AsyncChangeFeed]:
     @functools.wraps(create_request)
-    def method(client: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> AsyncGenerator[ChangeBatch, None]:
-        return _feed.read_batches(client._router, create_request(*args, **kwargs), client._timeout)
+    def method(client: "AsyncClient", /, *args: P.args, **kwargs: P.kwargs) -> AsyncChangeFeed:
+        return AsyncChangeFeed(client._get_router, create_request(*args, **kwargs), client._timeout)
     return method
 
 
-def _bind_feed(
-    create_request: Callable[P, feed.ChangesRequest]
-) -> Callable[Concatenate["Client", P], Generator[ChangeBatch, None, None]]:
+def _bind_feed(create_request: Callable[P, feed.ChangesRequest]) -> Callable[Concatenate["Client", P], ChangeFeed]:
     @functools.wraps(create_request)
-    def method(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> Generator[ChangeBatch, None, None]:
-        thread = client._get_thread()
-        batches = _feed.read_batches(thread.router, create_request(*args, **kwargs), client._timeout)
-        try:
-            while True:
-                yield thread.run_awaitable(batches.__anext__)
-        finally:
-            # After an interrupt the generator is still running, and ends with its cancellation.
-            with contextlib.suppress(NotAppliedError, RuntimeError):
-                thread.run_awaitable(batches.aclose)
+    def method(client: "Client", /, *args: P.args, **kwargs: P.kwargs) -> ChangeFeed:
+        return ChangeFeed(client._get_thread, create_request(*args, **kwargs), client._timeout)
     return method
 
 
 class AsyncClient:
-    """A connection to one cluster, for the tasks of one event loop. A cancelled write has an unknown outcome."""
+    """A connection to one cluster, for one event loop in one process. A cancelled write has an unknown outcome."""
 
     def __init__(self, router: Router, timeout: float) -> None:
         """Use connect."""
-        self._router, self._timeout, self._loop = router, timeout, asyncio.get_running_loop()
+        self._router, self._timeout, self._process_identity = router, timeout, get_process_identity()
 
     @classmethod
     async def connect(
@@ -123,7 +120,9 @@ class AsyncClient:
 
     async def close(self) -> None:
         """Ends all unanswered calls, as not applied or unknown, and closes the connections."""
-        self._router.close()
+        # The sockets that a child process has inherited are its parent's.
+        if self._process_identity == get_process_identity():
+            self._router.close()
         await asyncio.sleep(0)
 
     async def __aenter__(self) -> "AsyncClient":
@@ -132,10 +131,15 @@ class AsyncClient:
     async def __aexit__(self, *_: object) -> None:
         await self.close()
 
+    def _get_router(self) -> Router:
+        if self._process_identity != get_process_identity():
+            raise RuntimeError("the client belongs to another process: connect a new one after a fork")
+        return self._router
+
     async def _execute_plan(self, plan: Plan[T]) -> T:
         request, timeout, decode = plan
-        future: asyncio.Future[kv.Response] = self._loop.create_future()
-        if asyncio.get_running_loop() is not self._loop:
+        future: asyncio.Future[kv.Response] = self._get_router().loop.create_future()
+        if asyncio.get_running_loop() is not self._router.loop:
             raise RuntimeError("the client belongs to another event loop")
 
         def set_response(response: kv.Response) -> None:
@@ -165,14 +169,10 @@ class AsyncClient:
 class Client:
     """A connection to one cluster. Share one among all threads. After a fork, it connects again."""
 
-    def __init__(self, start_thread: Callable[[int | None], RouterThread], timeout: float) -> None:
+    def __init__(self, thread: RouterThread, timeout: float) -> None:
         """Use connect."""
-        self._start_thread, self._timeout = start_thread, timeout
-        thread = start_thread(None)
-        self._cluster_id = thread.router.cluster_id
-        # A child process needs its own thread, sockets and session identity. Both are indexed by process ID.
-        self._threads = {os.getpid(): thread}
-        self._start_locks: dict[int, threading.Lock] = {}
+        # Each process needs its own thread, sockets and session. The last item is that of the nearest ancestor.
+        self._threads, self._timeout = {get_process_identity(): thread}, timeout
 
     @classmethod
     def connect(
@@ -185,12 +185,11 @@ class Client:
         cluster_id, which defaults to the environment variable ONELOG_CLUSTER_ID. tls has the cluster's CA and the
         client's certificate. timeout, in seconds, bounds this call, and is the default for all others.
         """
-        return cls(lambda known_id: RouterThread(_connect_router(endpoints, known_id or cluster_id, tls, timeout)),
-                   timeout)
+        return cls(RouterThread(_connect_router(endpoints, cluster_id, tls, timeout)), timeout)
 
     def close(self) -> None:
         """Ends all unanswered calls, as not applied or unknown, and closes the connections."""
-        if thread := self._threads.get(os.getpid()):
+        if thread := self._threads.get(get_process_identity()):
             thread.close()
 
     def __enter__(self) -> "Client":
@@ -200,12 +199,14 @@ class Client:
         self.close()
 
     def _get_thread(self) -> RouterThread:
-        process_id = os.getpid()
-        if process_id not in self._threads:
-            with self._start_locks.setdefault(process_id, threading.Lock()):
-                if process_id not in self._threads:
-                    self._threads[process_id] = self._start_thread(self._cluster_id)
-        return self._threads[process_id]
+        identity = get_process_identity()
+        if identity not in self._threads:
+            if sys.is_finalizing():
+                raise create_closed_error()
+            thread = RouterThread(_copy_router(list(self._threads.values())[-1].router))
+            if self._threads.setdefault(identity, thread) is not thread:
+                thread.close()
+        return self._threads[identity]
 
     def _execute_plan(self, plan: Plan[T]) -> T:
         request, timeout, decode = plan
@@ -218,8 +219,11 @@ class Client:
 
         thread = self._get_thread()
         thread.check_may_block()
-        thread.submit_call(Call(request, self._timeout if timeout is None else timeout, set_response))
-        is_done.acquire()
+        call = Call(request, self._timeout if timeout is None else timeout, set_response)
+        thread.submit_call(call)
+        if not thread.wait_for_release(is_done):
+            raise create_closed_error() if call.is_read else UnknownOutcomeError(
+                "unavailable", "client_closed", "the client's thread has ended during the call")
         return decode(responses[0])
 
     def _submit_plan(self, plan: Plan[T]) -> Future[T]:

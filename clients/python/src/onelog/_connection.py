@@ -21,6 +21,7 @@ _SUSPECT_TICKS, _PING_TICKS, _SILENCE_TICKS = 12, 15, 100
 # With 128 operations in each request, a batch then stays within the node's limits.
 _MAX_BATCH_COUNT, _MAX_BATCH_SIZE = 512, 1 << 20
 _CREDIT_LIFETIME = 1.0
+_CLOCK_STEP_MS = 24 * 3600_000
 
 
 def get_backoff(failure_count: int, minimum: float, maximum: float) -> float:
@@ -49,6 +50,9 @@ class Listener(Protocol):
     def handle_loss(self, connection: "Connection", calls: list[Call], message: str) -> None:
         """Takes calls that the connection has given up."""
 
+    def handle_namespace_change(self, call: Call) -> None:
+        """Ends a queued write, whose earlier attempt may have taken effect in another session namespace."""
+
 
 class Connection(asyncio.Protocol):
     """Batches the attempts for one node. An attempt moves from queued to sent, and leaves with its response."""
@@ -66,6 +70,7 @@ class Connection(asyncio.Protocol):
         self._credits, self._hot_credits, self._hot_slot, self._receive_time = Credits(), Credits(), 0, 0.0
         # These are the writes, the reads, and the writes of the hot slot.
         self._shed_counts = [0, 0, 0]
+        self._session_namespace = self._clock_offset_ms = 0
         self._dial_task = self._loop.create_task(self._dial(tls))
 
     async def _dial(self, tls: ssl.SSLContext | None) -> None:
@@ -106,6 +111,9 @@ class Connection(asyncio.Protocol):
     def is_shedding(self) -> bool:
         return self._credits.count > 0
 
+    def step_clock(self) -> None:
+        self._clock_offset_ms += _CLOCK_STEP_MS
+
     def add_call(self, call: Call) -> None:
         call.connection, self.queued[call.request_id] = self, call
         if not self._is_flush_scheduled:
@@ -128,6 +136,9 @@ class Connection(asyncio.Protocol):
         while self.queued and not self._is_writing_paused:
             requests, size = [], 0
             for call in list(itertools.islice(self.queued.values(), _MAX_BATCH_COUNT)):
+                if call.sequence and not call.bind_session(self._session_namespace):
+                    self._listener.handle_namespace_change(call)
+                    continue
                 self.sent[call.request_id] = self.queued.pop(call.request_id)
                 request = call.request
                 request.id, request.timeout_ms = call.request_id, max(math.ceil((call.deadline - now) * 1000), 1)
@@ -142,7 +153,8 @@ class Connection(asyncio.Protocol):
     def send_batch(self, batch: kv.RequestBatch, now: float | None = None) -> None:
         assert self._transport
         now = now or time.monotonic()
-        batch.sent_at_ms, batch.has_credits = int(now * 1000) + 1, now < self._listener.has_credits_until
+        batch.sent_at_ms = int(now * 1000) + 1 + self._clock_offset_ms
+        batch.has_credits = now < self._listener.has_credits_until
         if any(self._shed_counts):
             batch.shed_write_count, batch.shed_read_count, batch.shed_hot_count = self._shed_counts
             self._shed_counts = [0, 0, 0]
@@ -174,6 +186,7 @@ class Connection(asyncio.Protocol):
         if batch.node_id not in (0, self.node.id):
             return self.close(f"it belongs to node {batch.node_id}, expected node {self.node.id}")
         self._receive_time, self._hot_slot = time.monotonic(), batch.hot_slot
+        self._session_namespace = batch.session_namespace or self._session_namespace
         self._credits.adopt_limit(batch.credit_count, batch.pause_ms, self._receive_time)
         self._hot_credits.adopt_limit(batch.hot_credit_count, batch.hot_pause_ms, self._receive_time)
         if batch.credit_count:

@@ -3,6 +3,7 @@
 import asyncio
 import ssl
 import struct
+from collections.abc import Callable
 from typing import Any
 
 HEADER = struct.Struct("<I")
@@ -19,15 +20,21 @@ class PermanentError(ConnectionError):
     """No retry at this address can help."""
 
 
-async def read_frame(reader: asyncio.StreamReader) -> bytes:
-    """Returns the body of the next frame, or raises ConnectionError with that of the final frame."""
+async def read_frame(reader: asyncio.StreamReader, on_input: Callable[[], None] = lambda: None) -> bytes:
+    """Returns the body of the next frame, or raises ConnectionError with that of the final frame.
+
+    It calls on_input whenever a part of the body has arrived.
+    """
     (header,) = HEADER.unpack(await reader.readexactly(HEADER.size))
-    if header & ~FINAL_FLAG > _MAX_FRAME_SIZE:
+    size, body = header & ~FINAL_FLAG, bytearray()
+    if size > _MAX_FRAME_SIZE:
         raise PermanentError("it is not the client address of a node")
-    body = await reader.readexactly(header & ~FINAL_FLAG)
+    while len(body) < size:
+        body += await reader.read(size - len(body)) or await reader.readexactly(1)
+        on_input()
     if header & FINAL_FLAG:
         raise ConnectionError(body.decode(errors="replace"))
-    return body
+    return bytes(body)
 
 
 def get_dial_arguments(address: str, tls: ssl.SSLContext | None) -> dict[str, Any]:

@@ -6,7 +6,7 @@ An operation takes at most one condition: if_absent, if_present, if_version (whe
 from collections.abc import Sequence
 from datetime import timedelta
 
-from ._records import encode_text
+from ._records import check_flag, encode_text
 from .v1 import kv_pb2 as kv
 
 
@@ -32,7 +32,8 @@ class Operation:
     def _set_condition(
         self, if_absent: bool, if_present: bool, if_version: int | None, if_value: bytes | str | None
     ) -> None:
-        if bool(if_absent) + bool(if_present) + (if_version is not None) + (if_value is not None) > 1:
+        flag_count = check_flag("if_absent", if_absent) + check_flag("if_present", if_present)
+        if flag_count + (if_version is not None) + (if_value is not None) > 1:
             raise ValueError("an operation takes at most one of if_absent, if_present, if_version and if_value")
         message = self._message
         if if_absent:
@@ -93,13 +94,13 @@ class Increment(Operation):
         super().__init__(kv.OPERATION_TYPE_INCREMENT, key, ttl)
         message = self._message
         message.delta = delta
-        if omit_result:
+        if check_flag("omit_result", omit_result):
             message.omits_results = True
         if min is not None:
             message.min = min
         if max is not None:
             message.max = max
-        if if_present:
+        if check_flag("if_present", if_present):
             message.condition = kv.CONDITION_PRESENT
 
 
@@ -121,4 +122,4 @@ class Append(Operation):
         self, prefix: str, value: bytes | str, *, ttl: timedelta | None = None, omit_result: bool = False
     ) -> None:
         super().__init__(kv.OPERATION_TYPE_APPEND, prefix, ttl)
-        self._message.value, self._message.omits_results = encode_text(value), omit_result
+        self._message.value, self._message.omits_results = encode_text(value), check_flag("omit_result", omit_result)

@@ -26,7 +26,17 @@ class Record(NamedTuple):
 
 
 def encode_text(text: str | bytes) -> bytes:
-    return text.encode("utf-8", "surrogateescape") if isinstance(text, str) else text
+    if isinstance(text, str):
+        return text.encode("utf-8", "surrogateescape")
+    if not isinstance(text, bytes):
+        raise TypeError(f"got a value of the type {type(text).__name__}, expected str or bytes")
+    return text
+
+
+def check_flag(name: str, flag: bool) -> bool:
+    if flag is not True and flag is not False:
+        raise TypeError(f"{name} is {flag!r}, expected True or False")
+    return flag
 
 
 def decode_text(encoded: bytes) -> str:

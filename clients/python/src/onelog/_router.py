@@ -7,11 +7,12 @@ import random
 import secrets
 import ssl
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 from ._call import SLOT_COUNT, Call, Shard
 from ._connection import TICK_INTERVAL, Connection, Node, get_backoff
 from ._discovery import find_routing
+from ._errors import NotAppliedError
 from .v1 import kv_pb2 as kv
 
 _MAX_OPERATION_COUNT, _MAX_REQUEST_SIZE = 128, 17 << 18
@@ -26,6 +27,10 @@ _DEFINITE_CODES = (kv.ERROR_CODE_NOT_INTEGER, kv.ERROR_CODE_OVERFLOW, kv.ERROR_C
                    kv.ERROR_CODE_IDEMPOTENCY_MISMATCH, kv.ERROR_CODE_CANCELLED)
 CLOSED_ERROR = kv.Error(
     code=kv.ERROR_CODE_UNAVAILABLE, reason=kv.REFUSAL_REASON_CLIENT_CLOSED, message="the client is closed")
+
+
+def create_closed_error() -> NotAppliedError:
+    return NotAppliedError("unavailable", "client_closed", "the client or the feed is closed")
 
 
 def _concerns_leader(error: kv.Error) -> bool:
@@ -43,9 +48,13 @@ class Router:
     """
 
     def __init__(self, routing: kv.Routing, endpoints: Sequence[str], tls: ssl.SSLContext | None) -> None:
-        self.cluster_id, self._endpoints, self.tls = routing.cluster_id, endpoints, tls
+        self.cluster_id, self.endpoints, self.tls = routing.cluster_id, endpoints, tls
         self.has_credits_until = 0.0
-        self._loop, self._client_id = asyncio.get_running_loop(), secrets.randbelow(2**64 - 1) + 1
+        # No attempt is sent while this has a feed that must get its position first.
+        self.starting_feeds: set[object] = set()
+        self.feed_closers: set[Callable[[], None]] = set()
+        self._routing = routing
+        self.loop, self._client_id = asyncio.get_running_loop(), secrets.randbelow(2**64 - 1) + 1
         self._shards = [Shard(shard.node_ids) for shard in routing.shards]
         self._nodes: dict[int, Node] = {}
         self._connections: set[Connection] = set()
@@ -65,6 +74,7 @@ class Router:
         call.shard = shard = self._shards[call.slot * len(self._shards) // SLOT_COUNT]
         self._calls.add(call)
         self._outstanding_size += call.size + _CALL_OVERHEAD
+        shard.outstanding_size += call.size + _CALL_OVERHEAD
         if error := self._refuse_call(call, now):
             return self._fail_call(call, error)
         if not call.is_read:
@@ -81,10 +91,18 @@ class Router:
 
     def _start_ticks(self) -> None:
         if not self._timer and not self.is_closed:
-            self._timer = self._loop.call_later(TICK_INTERVAL, self._run_tick)
+            self._timer = self.loop.call_later(TICK_INTERVAL, self._run_tick)
 
     def list_addresses(self) -> list[str]:
         return [node.address for node in self._nodes.values()]
+
+    def copy_routing(self) -> kv.Routing:
+        """Returns the latest routing with the present cluster time, for the router of a child process."""
+        routing = kv.Routing()
+        routing.CopyFrom(self._routing)
+        routing.cluster_time_ms = int(time.monotonic() * 1000 + self._time_offset_ms)
+        routing.tentative = not self._has_confirmed_time
+        return routing
 
     def request_refresh(self) -> None:
         self._is_routing_stale = True
@@ -97,7 +115,7 @@ class Router:
             return kv.Error(code=kv.ERROR_CODE_TOO_LARGE, message=(
                 f"the request has {len(call.request.operations)} operations and {call.size} bytes, "
                 f"and the limits are {_MAX_OPERATION_COUNT} and {_MAX_REQUEST_SIZE}"))
-        if self._outstanding_size > _MAX_OUTSTANDING_SIZE:
+        if self._outstanding_size > _MAX_OUTSTANDING_SIZE and not self._has_reserved_memory(call):
             return kv.Error(code=kv.ERROR_CODE_OVERLOADED, reason=kv.REFUSAL_REASON_CLIENT_MEMORY,
                             message=f"unanswered requests exceed {_MAX_OUTSTANDING_SIZE} bytes")
         leader = self._nodes.get(call.shard.leader_id)
@@ -105,6 +123,12 @@ class Router:
             return kv.Error(code=kv.ERROR_CODE_OVERLOADED, reason=kv.REFUSAL_REASON_CLIENT_BACKLOG,
                             message=f"node {leader.id} has asked this client to send fewer requests")
         return None
+
+    def _has_reserved_memory(self, call: Call) -> bool:
+        """Beyond the limit, only shards below an equal share are admitted, so that failed shards exclude no other."""
+        earlier_size = call.shard.outstanding_size - call.size - _CALL_OVERHEAD
+        is_below_share = earlier_size * len(self._shards) < _MAX_OUTSTANDING_SIZE
+        return is_below_share and self._outstanding_size <= 2 * _MAX_OUTSTANDING_SIZE
 
     def cancel_call(self, call: Call) -> None:
         if call in self._calls:
@@ -116,6 +140,8 @@ class Router:
             self._fail_call(call, CLOSED_ERROR)
         for connection in list(self._connections):
             connection.close(CLOSED_ERROR.message)
+        for close_feed in list(self.feed_closers):
+            close_feed()
         for handle in (self._timer, self._discovery_task):
             if handle:
                 handle.cancel()
@@ -123,6 +149,9 @@ class Router:
     def _send_attempt(self, call: Call, now: float) -> None:
         shard = call.shard
         node_id, call.term = shard.leader_id, shard.term
+        if self.starting_feeds:
+            self._delayed[call] = now
+            return
         if call.accepts_follower:
             node_id = self._get_next_replica(shard, random.choice(shard.replica_ids), now)
         elif shard.is_leaderless:
@@ -184,6 +213,10 @@ class Router:
         for call in calls:
             self._retry_call(call, connection.node.id, error, now)
 
+    def handle_namespace_change(self, call: Call) -> None:
+        self._fail_call(call, kv.Error(
+            code=kv.ERROR_CODE_SESSION_EXPIRED, message="the name in the certificate has changed during the call"))
+
     def _handle_response(self, call: Call, connection: Connection, response: kv.Response, now: float) -> None:
         outcome, shard = response.outcome, call.shard
         if call.is_unknown and response.is_past_retention:
@@ -198,7 +231,12 @@ class Router:
         if self._renew_identity(call, error, now):
             return self._send_attempt(call, now)
         call.is_unknown |= outcome != kv.OUTCOME_NOT_APPLIED and not call.is_read
-        if error.code in _TRANSIENT_CODES:
+        if error.reason == kv.REFUSAL_REASON_ABANDONED:
+            # The node overestimates the delay if this machine was suspended. Otherwise the deadline ends the call.
+            connection.step_clock()
+            call.last_error, self._delayed[call] = error, now + get_backoff(call.failure_count, 0.01, 0.08)
+            call.failure_count += 1
+        elif error.code in _TRANSIENT_CODES:
             self._retry_call(call, connection.node.id, error, now)
         elif error.code == kv.ERROR_CODE_OVERLOADED and (call.is_unknown or self._take_retry(call, connection)):
             call.last_error, self._delayed[call] = error, now + get_backoff(call.overload_count, 0.01, 0.32)
@@ -267,6 +305,7 @@ class Router:
     def _finish_call(self, call: Call, response: kv.Response) -> None:
         self._calls.remove(call)
         self._outstanding_size -= call.size + _CALL_OVERHEAD
+        call.shard.outstanding_size -= call.size + _CALL_OVERHEAD
         call.release_credit()
         if call.sequence:
             call.shard.release_sequence(call.sequence)
@@ -300,11 +339,11 @@ class Router:
             ping = kv.RequestBatch(get_routing=kv.GetRoutingRequest(known_version=self._version))
             random.choice(ready).send_batch(ping)
         elif not self._discovery_task or self._discovery_task.done():
-            self._discovery_task = self._loop.create_task(self._rediscover_routing())
+            self._discovery_task = self.loop.create_task(self._rediscover_routing())
 
     async def _rediscover_routing(self) -> None:
         try:
-            self._adopt_routing(await find_routing(self._endpoints, self.cluster_id, self.tls))
+            self._adopt_routing(await find_routing(self.endpoints, self.cluster_id, self.tls))
         except ConnectionError:
             self._is_routing_stale = True
 
@@ -315,6 +354,7 @@ class Router:
         self._is_routing_stale |= routing.tentative
         if routing.version <= self._version or not routing.shards:
             return
+        self._routing = routing
         self._version, previous = routing.version, {(node.id, node.address): node for node in self._nodes.values()}
         self._nodes = {
             node.id: previous.pop((node.id, node.client_address), Node(node.id, node.client_address))

@@ -35,6 +35,7 @@ final class Call {
   int failureCount;
   int overloadCount;
   int renewalCount;
+  private long sessionNamespace;
 
   Call(Kv.Request message, List<Shard> shards, long timeoutMs) {
     boolean isRead = true;
@@ -59,6 +60,17 @@ final class Call {
 
   void openSession(long clientId) {
     request.getSessionBuilder().setClientId(clientId).setSequence(shard.nextSequence++).setFirstUnanswered(shard.firstUnanswered);
+  }
+
+  /** Reports whether the next attempt may use namespace, which is 0 if the node has named none. */
+  boolean bindSession(long namespace) {
+    if (namespace == 0 || !request.hasSession()) {
+      return true;
+    } else if (isUnknown && sessionNamespace != 0 && sessionNamespace != namespace) {
+      return false;
+    }
+    sessionNamespace = namespace;
+    return true;
   }
 
   /** Makes the shard refuse attempts that could outlast the stored result. startMs is in cluster time. */

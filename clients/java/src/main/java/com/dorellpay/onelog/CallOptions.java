@@ -37,6 +37,12 @@ public final class CallOptions {
     return new CallOptions(fields, Values.convertTimeout(timeout));
   }
 
+  void checkRead() {
+    if (fields.hasIdempotency()) {
+      throw new IllegalArgumentException("a get or scan takes no idempotency key and no retention");
+    }
+  }
+
   private CallOptions withIdempotency(Kv.Idempotency.Builder idempotency) {
     return new CallOptions(fields.toBuilder().setIdempotency(idempotency).build(), timeoutMs);
   }

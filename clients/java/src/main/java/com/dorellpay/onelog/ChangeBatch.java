@@ -16,22 +16,26 @@ public record ChangeBatch(List<ChangeSet> changeSets, String cursor, Optional<In
   /** The kinds of change. Only a record with onExpiry has EXPIRE. */
   public enum Type { PUT, DELETE, INCREMENT, EXPIRE }
 
-  /** The new state of one record. value is also set by an increment. version is 0 after a removal. */
-  public record Change(Type type, String key, ByteString value, long delta, long version, Optional<Instant> expiresAt) {}
+  /**
+   * The new state of one record. value is also set by an increment. version is 0 after a removal. With hasOnExpiry, the
+   * record stays after expiresAt, until a change removes it.
+   */
+  public record Change(
+      Type type, String key, ByteString value, long delta, long version, Optional<Instant> expiresAt, boolean hasOnExpiry) {}
 
   /** What one request has changed in one shard. The parts of a transaction across shards share a transactionId. */
   public record ChangeSet(
       int shard, long logIndex, Instant time, String idempotencyKey, long transactionId, boolean isSnapshot, List<Change> changes) {}
 
-  static ChangeBatch create(FeedOuterClass.ChangeBatch batch, String cursor) {
+  static ChangeBatch create(FeedOuterClass.ChangeBatch batch) {
     List<ChangeSet> changeSets = batch.getChangeSetsList().stream().map(ChangeBatch::convertChangeSet).toList();
-    return new ChangeBatch(changeSets, cursor, Values.convertTime(batch.getCut().getTimeMs()));
+    return new ChangeBatch(changeSets, batch.getCursor(), Values.convertTime(batch.getCut().getTimeMs()));
   }
 
   private static ChangeSet convertChangeSet(FeedOuterClass.ChangeSet set) {
     List<Change> changes = set.getChangesList().stream().map(change -> new Change(
         Type.valueOf(change.getType().name().substring("TYPE_".length())), change.getKey().toStringUtf8(), change.getValue(),
-        change.getDelta(), change.getVersion(), Values.convertTime(change.getExpiresAtMs()))).toList();
+        change.getDelta(), change.getVersion(), Values.convertTime(change.getExpiresAtMs()), change.getHasOnExpiry())).toList();
     return new ChangeSet(set.getShard(), set.getIndex(), Instant.ofEpochMilli(set.getTimeMs()),
         set.getIdempotencyKey().toStringUtf8(), set.getTransactionId(), set.getIsSnapshot(), changes);
   }

@@ -10,8 +10,9 @@ import onelog.v1.FeedOuterClass;
 
 /** Delivers every committed change once, through node failures, on a connection of its own. One thread reads, and any closes. */
 public final class ChangeFeed implements AutoCloseable {
-  /** A node sends a batch every second. */
-  private static final int SILENCE_TIMEOUT_MS = 10_000;
+  /** A node sends a batch every second. A third of the client's timeout applies within these bounds. */
+  private static final int MIN_SILENCE_TIMEOUT_MS = 2000;
+  private static final int MAX_SILENCE_TIMEOUT_MS = 10_000;
 
   private final Router router;
   private final FeedOuterClass.ChangesRequest.Builder request;
@@ -20,11 +21,30 @@ public final class ChangeFeed implements AutoCloseable {
   private volatile FramedSocket socket;
   private volatile boolean isClosed;
   private String address;
+  /** Null, or the batch that has given the feed its position and was not read yet. */
+  private ChangeBatch firstBatch;
+  /** These count from the first failure since the last cut or new cursor, or from the start without a position. */
+  private int failureCount;
+  private long deadline = Long.MAX_VALUE;
 
   ChangeFeed(Router router, FeedOptions options, long timeoutMs) {
     this.router = router;
     this.timeoutMs = timeoutMs;
     request = options.message.toBuilder();
+  }
+
+  /** Waits for the first batch of a feed that starts now. An interrupt ends the wait as its timeout would. */
+  ChangeFeed waitForPosition() {
+    if (request.getCursor().isEmpty() && !request.getFromSnapshot()) {
+      deadline = Timing.getNow() + timeoutMs;
+      try {
+        firstBatch = readBatch();
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+        throw new NotAppliedException("timeout", "", "the caller has cancelled the call");
+      }
+    }
+    return this;
   }
 
   /**
@@ -33,19 +53,22 @@ public final class ChangeFeed implements AutoCloseable {
    * @throws NotAppliedException if the feed cannot continue, or no node serves it for the client's timeout
    */
   public ChangeBatch readBatch() throws InterruptedException {
-    long deadline = Timing.getNow() + timeoutMs;
-    for (int failureCount = 0; !isClosed && !router.isClosed; failureCount++) {
+    while (!isClosed && !router.isClosed) {
       try {
-        return receiveBatch();
+        ChangeBatch batch = firstBatch == null ? receiveBatch() : firstBatch;
+        firstBatch = null;
+        return batch;
       } catch (IOException e) {
         socket.close();
         socket = null;
+        deadline = Math.min(deadline, Timing.getNow() + timeoutMs);
         if (Timing.getNow() >= deadline) {
+          deadline = Long.MAX_VALUE;
           throw new NotAppliedException("unavailable", "connection_failed", address + ": " + e);
         }
       }
       router.requestRefresh();
-      Thread.sleep(Timing.getBackoff(failureCount, 200, 2000));
+      Thread.sleep(Timing.getBackoff(failureCount++, 200, 2000));
     }
     close();
     throw new NotAppliedException("unavailable", "client_closed", "the feed or its client is closed");
@@ -65,7 +88,8 @@ public final class ChangeFeed implements AutoCloseable {
       }
       address = untried.remove(0);
       socket = new FramedSocket(() -> {});
-      socket.connect(address, router.discovery.tls(), FramedSocket.FEED_MAGIC, router.discovery.clusterId(), SILENCE_TIMEOUT_MS);
+      int silenceTimeoutMs = (int) Math.min(Math.max(timeoutMs / 3, MIN_SILENCE_TIMEOUT_MS), MAX_SILENCE_TIMEOUT_MS);
+      socket.connect(address, router.discovery.tls(), FramedSocket.FEED_MAGIC, router.discovery.clusterId(), silenceTimeoutMs);
       socket.writeFrame(request.build().toByteArray());
     }
     FeedOuterClass.ChangeBatch batch = FeedOuterClass.ChangeBatch.parseFrom(socket.readFrame());
@@ -75,9 +99,12 @@ public final class ChangeFeed implements AutoCloseable {
     } else if (batch.hasFailure()) {
       close();
       throw new NotAppliedException(failure.getCode(), "", failure.getMessage());
-    } else if (!batch.getCursor().isEmpty()) {
-      request.setCursor(batch.getCursor());
+    } else if (batch.hasCut() || !batch.getCursor().equals(request.getCursor())) {
+      // A node that can read no shard still repeats the cursor.
+      failureCount = 0;
+      deadline = Long.MAX_VALUE;
     }
-    return ChangeBatch.create(batch, request.getCursor());
+    request.setCursor(batch.getCursor());
+    return ChangeBatch.create(batch);
   }
 }

@@ -60,6 +60,7 @@ public final class Client implements AutoCloseable {
 
   /** Returns the record of key, if it is present. */
   public Optional<StoredRecord> get(String key, CallOptions options) {
+    options.checkRead();
     return Optional.of(execute(Operation.get(key), options)).filter(found -> found.version() != 0);
   }
 
@@ -106,6 +107,7 @@ public final class Client implements AutoCloseable {
 
   /** Reads records lazily. Each page of up to 1,000 is consistent by itself, and has its own timeout. */
   public Stream<StoredRecord> scan(ScanOptions range, CallOptions options) {
+    options.checkRead();
     Kv.ScanRequest.Builder scan = range.message.toBuilder().setConsistency(options.fields.getConsistency());
     return StreamSupport.stream(new Spliterators.AbstractSpliterator<>(Long.MAX_VALUE, Spliterator.ORDERED) {
       private Iterator<Kv.Result> results = Collections.emptyIterator();
@@ -127,9 +129,13 @@ public final class Client implements AutoCloseable {
     }, false);
   }
 
-  /** Returns a feed, which connects when it is first read. */
+  /**
+   * Returns a feed that has its position, so that it has every later write.
+   *
+   * @throws NotAppliedException if the feed starts now, and no node serves it for the client's timeout
+   */
   public ChangeFeed readChanges(FeedOptions options) {
-    return new ChangeFeed(router, options, timeoutMs);
+    return new ChangeFeed(router, options, timeoutMs).waitForPosition();
   }
 
   /** Ends all unanswered calls, as not applied or unknown, and closes the connections. */

@@ -25,6 +25,7 @@ final class Connection {
   private static final int MAX_BATCH_COUNT = 512;
   private static final int MAX_BATCH_SIZE = 1 << 20;
   private static final int CREDIT_LIFETIME_MS = 1000;
+  private static final long CLOCK_STEP_MS = 24 * 3600_000;
   private static final int HOT = 2;
 
   final Node node;
@@ -51,6 +52,8 @@ final class Connection {
   private final int[] shedCounts = new int[3];
   private int hotSlot;
   private long receiveTime;
+  private long sessionNamespace;
+  private long clockOffsetMs;
 
   Connection(Router router, Node node) {
     this.router = router;
@@ -84,10 +87,22 @@ final class Connection {
     return silentTicks >= SUSPECT_TICKS;
   }
 
+  void stepClock() {
+    clockOffsetMs += CLOCK_STEP_MS;
+  }
+
   void addCall(Call call) {
     call.connection = this;
     queued.put(call.request.getId(), call);
+    bindSession(call);
     hasOutput.signal();
+  }
+
+  /** Ends a queued write whose earlier attempt may have taken effect in another session namespace. */
+  private void bindSession(Call call) {
+    if (!call.bindSession(sessionNamespace)) {
+      router.handleNamespaceChange(call);
+    }
   }
 
   /** Abandons the call's attempt. A later response to it is ignored. */
@@ -191,7 +206,7 @@ final class Connection {
       batch.addRequests(call.createAttempt(now));
       size += call.size;
     }
-    batch.setSentAtMs(now).setShedReadCount(shedCounts[Call.READ]).setShedWriteCount(shedCounts[Call.WRITE]);
+    batch.setSentAtMs(now + clockOffsetMs).setShedReadCount(shedCounts[Call.READ]).setShedWriteCount(shedCounts[Call.WRITE]);
     batch.setShedHotCount(shedCounts[HOT]).setHasCredits(now < router.hasCreditsUntil);
     Arrays.fill(shedCounts, 0);
     ping = null;
@@ -234,6 +249,8 @@ final class Connection {
       detach(List.copyOf(queued.values()), "the node is stopping");
     } else if (node.connection == this && !isReady) {
       isReady = true;
+      sessionNamespace = batch.getSessionNamespace();
+      List.copyOf(queued.values()).forEach(this::bindSession);
       node.failureCount = 0;
       hasOutput.signal();
     }

@@ -14,6 +14,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 
@@ -73,18 +74,30 @@ final class FramedSocket implements AutoCloseable {
     socket.setTcpNoDelay(true);
     socket.setSoTimeout(timeoutMs);
     socket.connect(new InetSocketAddress(target.getHostString(), target.getPort()), timeoutMs);
-    if (tls != null) {
-      SSLSocket secure = (SSLSocket) tls.getSocketFactory().createSocket(socket, target.getHostString(), target.getPort(), true);
-      SSLParameters parameters = secure.getSSLParameters();
-      parameters.setEndpointIdentificationAlgorithm("HTTPS");
-      parameters.setApplicationProtocols(new String[] {"h2"});
-      secure.setSSLParameters(parameters);
-      secure.startHandshake();
-      socket = secure;
+    try {
+      Socket secured = tls == null ? socket : startTls(socket, tls, target);
+      input = new DataInputStream(new BufferedInputStream(secured.getInputStream(), 64 << 10));
+      output = secured.getOutputStream();
+      output.write(allocateBytes(18).put(magic.getBytes(StandardCharsets.ISO_8859_1)).put((byte) 1).putLong(clusterId).array());
+    } catch (IOException e) {
+      // A node that refuses the certificate sends an alert and closes the connection, so a write can fail before the alert is read.
+      boolean isTransportFailure = !(e instanceof SSLException) || e.getCause() instanceof IOException;
+      if (tls != null && isTransportFailure && channel.isOpen() && socket.getInputStream().available() > 0) {
+        throw new PermanentException("the node has ended the TLS handshake, as it does for an expired, revoked or foreign certificate");
+      }
+      throw e;
     }
-    input = new DataInputStream(new BufferedInputStream(socket.getInputStream(), 64 << 10));
-    output = socket.getOutputStream();
-    output.write(allocateBytes(18).put(magic.getBytes(StandardCharsets.ISO_8859_1)).put((byte) 1).putLong(clusterId).array());
+  }
+
+  /** A failure leaves socket open. */
+  private static Socket startTls(Socket socket, SSLContext tls, InetSocketAddress target) throws IOException {
+    SSLSocket secure = (SSLSocket) tls.getSocketFactory().createSocket(socket, target.getHostString(), target.getPort(), false);
+    SSLParameters parameters = secure.getSSLParameters();
+    parameters.setEndpointIdentificationAlgorithm("HTTPS");
+    parameters.setApplicationProtocols(new String[] {"h2"});
+    secure.setSSLParameters(parameters);
+    secure.startHandshake();
+    return secure;
   }
 
   /** Returns the body of the next frame. */

@@ -107,6 +107,7 @@ final class Router {
     runLocked(() -> {
       calls.add(call);
       outstandingSize += call.size + CALL_OVERHEAD;
+      call.shard.outstandingSize += call.size + CALL_OVERHEAD;
       Kv.Error refusal = refuseCall(call);
       if (refusal != null) {
         failCall(call, refusal);
@@ -180,6 +181,16 @@ final class Router {
     lostCalls.forEach(call -> retryCall(call, connection.node.id, error, Timing.getNow()));
   }
 
+  void handleNamespaceChange(Call call) {
+    failCall(call, createError(ErrorCode.ERROR_CODE_SESSION_EXPIRED, "the name in the certificate has changed during the call"));
+  }
+
+  /** Beyond the limit, only shards below an equal share are admitted, so that failed shards exclude no other. */
+  private boolean hasReservedMemory(Call call) {
+    long earlierSize = call.shard.outstandingSize - call.size - CALL_OVERHEAD;
+    return earlierSize * shards.size() < MAX_OUTSTANDING_SIZE && outstandingSize <= 2L * MAX_OUTSTANDING_SIZE;
+  }
+
   /** Returns null for a call that may start. */
   private Kv.Error refuseCall(Call call) {
     Node leader = nodes.get(call.shard.leaderId);
@@ -188,7 +199,7 @@ final class Router {
     } else if (call.request.getOperationsCount() > MAX_OPERATION_COUNT || call.size > MAX_REQUEST_SIZE) {
       return createError(ErrorCode.ERROR_CODE_TOO_LARGE, "the request has " + call.request.getOperationsCount() + " operations and "
           + call.size + " bytes, and the limits are " + MAX_OPERATION_COUNT + " and " + MAX_REQUEST_SIZE);
-    } else if (outstandingSize > MAX_OUTSTANDING_SIZE) {
+    } else if (outstandingSize > MAX_OUTSTANDING_SIZE && !hasReservedMemory(call)) {
       return createError(ErrorCode.ERROR_CODE_OVERLOADED, RefusalReason.REFUSAL_REASON_CLIENT_MEMORY,
           "unanswered requests exceed " + MAX_OUTSTANDING_SIZE + " bytes");
     } else if (leader != null && leader.connection != null && leader.connection.shedCall(call)) {
@@ -276,7 +287,12 @@ final class Router {
       return;
     }
     call.isUnknown |= outcome != Outcome.OUTCOME_NOT_APPLIED && call.kind == Call.WRITE;
-    if (TRANSIENT_CODES.contains(error.getCode())) {
+    if (error.getReason() == RefusalReason.REFUSAL_REASON_ABANDONED) {
+      // The node overestimates the delay if this machine was suspended. Otherwise the deadline ends the call.
+      connection.stepClock();
+      call.lastError = error;
+      delayed.put(call, now + Timing.getBackoff(call.failureCount++, 10, 80));
+    } else if (TRANSIENT_CODES.contains(error.getCode())) {
       retryCall(call, connection.node.id, error, now);
     } else if (error.getCode() == ErrorCode.ERROR_CODE_OVERLOADED && (call.isUnknown || takeRetry(call, connection))) {
       call.lastError = error;
@@ -345,7 +361,7 @@ final class Router {
         }
       }
     }
-    for (Call call : calls) {
+    for (Call call : changedShards.isEmpty() ? List.<Call>of() : List.copyOf(calls)) {
       Connection current = call.connection;
       if (changedShards.contains(call.shard) && current != null && current != source && current.node.id != call.shard.leaderId) {
         current.removeCall(call);
@@ -366,6 +382,7 @@ final class Router {
   private void finishCall(Call call, Kv.Response response) {
     calls.remove(call);
     outstandingSize -= call.size + CALL_OVERHEAD;
+    call.shard.outstandingSize -= call.size + CALL_OVERHEAD;
     call.releaseCredit();
     if (call.request.hasSession()) {
       call.shard.releaseSequence(call.request.getSessionOrBuilder().getSequence());

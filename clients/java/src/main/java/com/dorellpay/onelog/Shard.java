@@ -17,6 +17,7 @@ final class Shard {
   int leaderId;
   long term;
   long timeEpoch;
+  long outstandingSize;
   /** While leaderId is only a guess, one write and one read per backoff are sent, at probeTimes[call.kind]. */
   boolean isLeaderless;
   final long[] probeTimes = new long[2];

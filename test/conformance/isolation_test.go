@@ -1,0 +1,98 @@
+//go:build external
+
+package conformance_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// The Go client sees the name in its own certificate, and the certificate of a Node client cannot change.
+func TestSession_IsNotRepeatedInAnotherNamespace(t *testing.T) {
+	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ShardCount: 1})
+	selected := slices.DeleteFunc(slices.Clone(libraries), func(current library) bool { return current.language == "" || current.language == "node" })
+	runForEach(t, selected, func(t *testing.T, current library) {
+		to := newTarget(cluster).addProxies(t)
+		var connectionCount atomic.Uint64
+		to.proxies.setBatchEditor(func(batch *onelogv1.ResponseBatch) {
+			if batch.SessionNamespace != 0 {
+				batch.SessionNamespace += connectionCount.Add(1)
+			}
+		})
+		d := current.startDriver(t, to)
+		attempts, response := runScript(d, to.proxies, []action{lostReply, {}}, func() *onelogv1.Request { return newRequest(newIncrement(current.name, 1)) })
+		require.Equal(t, request.Unknown, response.Outcome, "%v", response)
+		require.Len(t, attempts, 1)
+		_, response = runScript(d, to.proxies, []action{lostReply, {}}, func() *onelogv1.Request { return newKeyedRequest("payment", newIncrement(current.name, 1)) })
+		require.Equal(t, request.Applied, response.Outcome, "an idempotency key belongs to no namespace")
+		d.requireApplied(newIncrement(current.name, 1))
+	})
+}
+
+func TestAbandonedCall_IsRepeatedWithALaterClock(t *testing.T) {
+	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ShardCount: 1})
+	runForEachLibrary(t, func(t *testing.T, current library) {
+		to := newTarget(cluster).addProxies(t)
+		d := current.startDriver(t, to)
+		d.requireApplied(newGet("connected"))
+		earlierTimeMs, abandoned := to.proxies.maxSentAtMs.Load(), action{answer: request.NewRefusal(0, request.NewAbandonedError())}
+		_, response := runScript(d, to.proxies, []action{abandoned, {}}, func() *onelogv1.Request { return newRequest(newIncrement(current.name, 1)) })
+		require.Equal(t, request.Applied, response.Outcome, "%v", response)
+		require.GreaterOrEqual(t, to.proxies.maxSentAtMs.Load()-earlierTimeMs, uint64(24*time.Hour.Milliseconds()))
+	})
+}
+
+func TestFailedShard_LeavesMemoryForOtherShards(t *testing.T) {
+	const shardCount, blockedKey = 2, "{blocked}"
+	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ShardCount: shardCount})
+	getShard := func(key string) uint32 { return keyspace.GetShard(keyspace.GetSlot([]byte(key)), shardCount) }
+	healthyKey := "healthy"
+	for index := 0; getShard(healthyKey) == getShard(blockedKey); index++ {
+		healthyKey = fmt.Sprint("healthy", index)
+	}
+	largePut := newOperation(request.Put, blockedKey, strings.Repeat("v", 1_000_000))
+	// The tests of the router cover the Go client, whose limit is higher.
+	for _, current := range libraries[1:] {
+		t.Run(current.name, func(t *testing.T) {
+			to := newTarget(cluster).addProxies(t)
+			d := current.startDriver(t, to)
+			var isReleased, isFull atomic.Bool
+			to.proxies.setActions(func(attempt *onelogv1.Request) action {
+				if string(attempt.Operations[0].Key) != blockedKey {
+					return action{}
+				} else if isReleased.Load() {
+					return denied
+				}
+				return notLeader
+			})
+			var group sync.WaitGroup
+			defer group.Wait()
+			defer isReleased.Store(true)
+			for range 36 {
+				group.Go(func() {
+					if d.execute(newRequest(largePut, largePut, largePut, largePut)).Error.GetReason() == request.ReasonClientMemory {
+						isFull.Store(true)
+					}
+				})
+			}
+			devtest.WaitUntil(t, "the failed shard has filled the client's memory", isFull.Load)
+			// The remaining memory is below the size of one blocked request.
+			healthyPut := newOperation(request.Put, healthyKey, string(largePut.Value))
+			response := d.execute(newRequest(healthyPut, healthyPut, healthyPut, healthyPut))
+			require.NotEqual(t, request.ReasonClientMemory, response.Error.GetReason())
+		})
+	}
+}
