@@ -147,6 +147,7 @@ func (n *Node) runDirectory(ctx context.Context) error {
 			n.config.Logger.Error("cannot record the damage", "error", markError)
 		}
 		n.setPhase(&phase{state: nodev1.NodeStatus_STATE_DAMAGED, identity: identity, problem: n.directory.DescribeDamage(err)})
+		defer n.startTopologyPolls(ctx)()
 	case err != nil || ctx.Err() != nil:
 		return err
 	default:

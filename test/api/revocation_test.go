@@ -196,3 +196,25 @@ func (c secureCluster) waitForTopology(t *testing.T, s *serverProcess) {
 		return err == nil
 	})
 }
+
+// No rebuild erases the log of another store, so the node stays damaged.
+func TestRevoke_ReachesADamagedNode(t *testing.T) {
+	c := startSecureCluster(t)
+	damaged, owner := c.servers[2], c.loadConfig(t, "owner")
+	damaged.stopProcess(t)
+	labels, err := filepath.Glob(filepath.Join(damaged.dataDirectory, "log", "store-*"))
+	require.NoError(t, err)
+	require.NoError(t, os.Rename(labels[0], filepath.Join(filepath.Dir(labels[0]), "store-0000000000000001")))
+	damaged.launchProcess(t, c.newCommandLine("third"), damaged.getArguments())
+	damaged.waitForLog(t, "the store is damaged")
+	requireHandshake(t, damaged.httpAddress, owner, false)
+
+	c.revokeCertificate(t, "owner", 0)
+	devtest.WaitUntil(t, "the damaged node refuses the certificate", func() bool {
+		connection, err := tls.Dial("tcp", damaged.httpAddress, owner)
+		if err == nil {
+			_ = connection.Close()
+		}
+		return strings.Contains(damaged.readLog(t), `"connection refused" principal=owner`)
+	})
+}
