@@ -3,6 +3,8 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"log/slog"
+	"slices"
 
 	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/backup"
@@ -36,9 +38,7 @@ func BackUpSurvivors(ctx context.Context, client *cluster.Client, options Source
 		if err != nil {
 			return nil, fmt.Errorf("shard %d has no leader, and %w", shardID, err)
 		}
-		if shard.BackupDamage != "" && directory.Logger != nil {
-			directory.Logger.Warn("discarding a shard's copy in the backup, which may have later writes", "shard", shardID, "cause", shard.BackupDamage)
-		}
+		reportSource(directory.Logger, survey, shard)
 		substitutes[shardID] = backup.Substitute{NodeID: shard.SourceNodeID, WriteFile: func(ctx context.Context, file backup.File) (archive.ShardFile, error) {
 			switch shard.Source {
 			case SourceReplica:
@@ -56,7 +56,7 @@ func BackUpSurvivors(ctx context.Context, client *cluster.Client, options Source
 // waitForStartingNodes returns a survey without a node that is opening its store, which may have the most recent logs.
 func waitForStartingNodes(ctx context.Context, client *cluster.Client) (survey *cluster.Survey, _ error) {
 	err := cluster.Retry(ctx, func() error {
-		survey = client.TakeCompleteSurvey(ctx)
+		survey = client.TakeSurveyWithMovedStores(ctx)
 		for _, descriptor := range survey.Topology.Nodes {
 			if survey.Statuses[descriptor.Id].GetState() == nodev1.NodeStatus_STATE_STARTING {
 				return fmt.Errorf("node %d is starting: wait for it, or stop it", descriptor.Id)
@@ -65,4 +65,14 @@ func waitForStartingNodes(ctx context.Context, client *cluster.Client) (survey *
 		return nil
 	})
 	return survey, err
+}
+
+// reportSource tells the operator which copy stands for a shard without a leader, and which ones may have later writes.
+func reportSource(logger *slog.Logger, survey *cluster.Survey, shard Shard) {
+	if logger == nil {
+		return
+	}
+	silentIDs := slices.DeleteFunc(listShardNodes(survey, shard.ShardID), func(nodeID uint32) bool { return survey.Statuses[nodeID] != nil })
+	logger.Warn("the shard has no leader", "shard", shard.ShardID, "source", shard.Source, "source_node_id", shard.SourceNodeID, "index", shard.Index,
+		"silent_node_ids", silentIDs, "damaged_node_ids", shard.DamagedNodeIDs, "backup_damage", shard.BackupDamage)
 }

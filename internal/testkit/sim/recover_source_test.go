@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/recovery"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
@@ -202,6 +203,26 @@ func TestBackUpSurvivors_WaitsForANodeThatIsStarting(t *testing.T) {
 		manifest, err := recovery.BackUpSurvivors(s.newAdminContext(), s.requireAdminClient(s.adminDialer.Dial), recovery.SourceOptions{}, newMemoryDirectory(), nil)
 		require.NoError(s.t, err)
 		require.Equal(s.t, s.listDataShards(), manifest.IncompleteShards)
+		require.EqualValues(s.t, 1, manifest.Shards[testedShard-1].RecordCount)
+		s.startNodes()
+	})
+}
+
+func TestBackUpSurvivors_ReadsASurvivorAtANewAddress(t *testing.T) {
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		lagging, recent := s.nodes[0], s.nodes[1]
+		s.crashNodes(simdisk.ProcessCrash, lagging)
+		s.applyOnAny(newPut(s.getKey(testedShard, "key"), "value"), s.nodes[1:]...)
+		time.Sleep(time.Second)
+		s.crashNodes(simdisk.ProcessCrash, s.nodes[1:]...)
+		lagging.startProcess()
+		moved := s.startCopy(recent, false)
+		time.Sleep(3 * time.Second)
+		admin, err := cluster.Connect(s.newAdminContext(), s.adminDialer.Dial, []string{lagging.getClientAddress(), moved.getClientAddress()})
+		require.NoError(s.t, err)
+		defer admin.Close()
+		manifest, err := recovery.BackUpSurvivors(s.newAdminContext(), admin, recovery.SourceOptions{}, newMemoryDirectory(), nil)
+		require.NoError(s.t, err)
 		require.EqualValues(s.t, 1, manifest.Shards[testedShard-1].RecordCount)
 		s.startNodes()
 	})
