@@ -135,18 +135,12 @@ func (a *Archive) ReadLabel(ctx context.Context, clusterID uint64) (*Label, erro
 	return label, retry.MarkPermanent(err)
 }
 
-// CheckExclusiveCreation fails for a server that ignores If-None-Match, on which two writers could overwrite each other's segments.
+// CheckExclusiveCreation fails for a storage on which two writers could overwrite each other's segments.
 func (a *Archive) CheckExclusiveCreation(ctx context.Context) error {
-	data, err := objectstore.ReadObject(ctx, a.store, labelName, maxMetadataSize)
-	if err != nil {
-		return err
+	if err := a.store.CheckExclusiveCreation(ctx, labelName); err != nil {
+		return fmt.Errorf("an archive needs the exclusive creation of objects in %s: %w", a.location, err)
 	}
-	if err = a.store.CreateExclusive(ctx, labelName, data); err == nil {
-		return retry.MarkPermanent(fmt.Errorf("the server of %s ignores If-None-Match, which an archive needs", a.location))
-	} else if errors.Is(err, objectstore.ErrExists) {
-		return nil
-	}
-	return err
+	return nil
 }
 
 // createObject is idempotent, because a reply may be lost. It returns ErrConflict for an object with other data.

@@ -116,25 +116,6 @@ func TestReadSegment_ReadsOnlyTheBlocksOfItsShardsAndReportsTheirDamage(t *testi
 	}
 }
 
-// overwritingStore ignores If-None-Match.
-type overwritingStore struct{ objectstore.Store }
-
-func (s overwritingStore) CreateExclusive(ctx context.Context, name string, data []byte) error {
-	return s.Create(ctx, name, func(output io.Writer) error {
-		_, err := output.Write(data)
-		return err
-	})
-}
-
-func TestCheckExclusiveCreation_RefusesAStoreThatOverwrites(t *testing.T) {
-	opened := openArchive(t, t.TempDir(), Keys{})
-	_, err := opened.CreateLabel(t.Context(), 1)
-	require.NoError(t, err)
-	require.NoError(t, opened.CheckExclusiveCreation(t.Context()))
-	opened.store = overwritingStore{opened.store}
-	require.ErrorContains(t, opened.CheckExclusiveCreation(t.Context()), "ignores If-None-Match")
-}
-
 func TestMergeRuns_ReturnsTheLastRecordOfEachKeyInOrder(t *testing.T) {
 	file := &runFile{create: func() (ScratchFile, error) { return os.CreateTemp(t.TempDir(), "") }}
 	defer file.close()

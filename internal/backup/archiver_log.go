@@ -92,7 +92,7 @@ func (b *segmentBuilder) addBatch(batch *logreader.Batch) {
 	if b.endsAtCut(batch.Cut) {
 		b.cut = batch.Cut
 	}
-	if b.isDue = batch.Cut != nil || b.size >= archive.SegmentSize || time.Since(b.startTime) >= maxSegmentAge || b.isDue; b.isDue {
+	if b.isDue = batch.Cut != nil || b.size >= archive.SegmentSize || b.size > 0 && time.Since(b.startTime) >= maxSegmentAge || b.isDue; b.isDue {
 		wakeup.Signal(b.hasSegment)
 	}
 }
@@ -117,6 +117,9 @@ func (b *segmentBuilder) endsAtCut(cut *cluster.Cut) bool {
 
 // takeSegment waits until a segment is due. The entries after its cut begin the next one.
 func (b *segmentBuilder) takeSegment(ctx context.Context) (sealedSegment, error) {
+	// No further batch may follow the last entries.
+	timer := time.AfterFunc(maxSegmentAge-time.Since(b.startTime), func() { b.addBatch(&logreader.Batch{}) })
+	defer timer.Stop()
 	if err := b.waitUntil(ctx, b.hasSegment, func() bool { return b.isDue }); err != nil {
 		return sealedSegment{}, err
 	}

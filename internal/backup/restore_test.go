@@ -99,6 +99,17 @@ func TestRestore_ResumesAfterInterruptionsInEveryPhase(t *testing.T) {
 	}
 }
 
+func TestRestore_RefusesToResumeWithOtherCounts(t *testing.T) {
+	t.Parallel()
+	source, directory := createBackup(t)
+	target := source.StartEmptyNodes(3)
+	interruptRestore(t, target, directory, "/InstallSnapshot", 1)
+	target.RequireFailure("used shard count 4, not 8", "restore", directory, "--shards", "8")
+	target.RequireFailure("used replica count 3", "restore", directory, "--replicas", "1")
+	target.RequireSuccess("restore", directory, "--shards", "4")
+	requireRestored(t, target)
+}
+
 func TestRestore_ResumesAfterACrashAndALostDisk(t *testing.T) {
 	t.Parallel()
 	source, directory := createBackup(t)

@@ -25,7 +25,7 @@ var ErrNoLeader = errors.New("has no reachable leader")
 type Cut struct {
 	// Positions is indexed by shard ID. It has nil for the metadata group.
 	Positions []*nodev1.CutPosition
-	// ClusterTimeMs is the latest cluster time of the leaders at the end of the cut, or 0 if none knows it.
+	// ClusterTimeMs is the latest cluster time of the leaders between the two steps of the cut, or 0 if none knows it.
 	ClusterTimeMs uint64
 	// HasPartialTransactions is set if the cut may have a decision, and only the intent of one of its parts.
 	HasPartialTransactions bool

@@ -150,17 +150,21 @@ func (s *store) takeCut(ctx context.Context, stream nodev1.Node_TakeCutServer) e
 	}
 	defer releaseHolds()
 	defer time.AfterFunc(min(holdTimeout, maxHoldTimeout), releaseHolds).Stop()
-	if err := finishStep(ctx, stream, results, len(shards)); err != nil {
+	if _, err := collectResults(ctx, results, len(shards)); err != nil {
+		return err
+	}
+	// The time is read before any node starts the second step, so the cut has every write that was acknowledged by then.
+	clusterTime, err := callWorker(ctx, s.workers[0], func() (uint64, error) { return s.workers[0].GetClusterTime(), nil })
+	if err != nil {
+		return err
+	}
+	if err := finishStep(ctx, stream, nil, 0); err != nil {
 		return err
 	}
 	s.postToShards(shards, func(_ *worker, held *heldShard) {
 		held.replica.FinishCut(held.cut, func(position *nodev1.CutPosition, err error) { results <- stepResult{position, err} })
 	})
 	positions, err := collectResults(ctx, results, len(shards))
-	if err != nil {
-		return err
-	}
-	clusterTime, err := callWorker(ctx, s.workers[0], func() (uint64, error) { return s.workers[0].GetClusterTime(), nil })
 	if err != nil {
 		return err
 	}

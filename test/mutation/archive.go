@@ -4,6 +4,7 @@ func init() { mutations = append(mutations, archiveMutations...) }
 
 var (
 	archiveGapTest   = []testName{{"internal/testkit/sim", "TestArchive_ReportsAGapAndContinuesAfterIt"}}
+	storageFaultTest = []testName{{"internal/testkit/sim", "TestArchive_ReportsOnlyRestorablePointsAfterEachStorageFault"}}
 	splitRecordsTest = []testName{{"internal/testkit/sim", "TestRestore_CarriesEveryKindOfRecordToMoreShards"}}
 )
 
@@ -47,7 +48,32 @@ var archiveMutations = []mutation{
 	{
 		name:         "archive_waits_for_hung_publisher",
 		replacements: []replacement{{"internal/logreader/watcher.go", "= 4 * heartbeatInterval,", "= 40 * heartbeatInterval,"}},
-		tests:        []testName{{"internal/testkit/sim", "TestArchive_HasARecentPointWhileAnyOneNodeHangs"}},
+		tests:        []testName{{"internal/testkit/sim", "TestLogReader_HasARecentCutWhileItsPublisherHangsAfterAnEarlierOutage"}},
+	},
+	{
+		name:         "survey_waits_for_hung_node",
+		replacements: []replacement{{"internal/logreader/series.go", "for s.failureCount > 1 && ", "for false && "}},
+		tests:        []testName{{"internal/testkit/sim", "TestLogReader_HasARecentCutWhileItsPublisherHangsAfterAnEarlierOutage"}},
+	},
+	{
+		name:         "archive_takes_no_own_cuts",
+		replacements: []replacement{{"internal/backup/archiver.go", "TakesOwnCuts: true", "TakesOwnCuts: false"}},
+		tests:        []testName{{"internal/testkit/sim", "TestArchive_HasARecentPointInAPartitionBetweenCopysets"}},
+	},
+	{
+		name:         "archive_confirms_no_segment",
+		replacements: []replacement{{"internal/archive/check.go", "	return group.Wait()", "	_ = group.Wait()\n	return nil"}},
+		tests:        storageFaultTest,
+	},
+	{
+		name:         "archive_adopts_snapshot_of_lost_log",
+		replacements: []replacement{{"internal/archive/check.go", "previous.Ranges[file.ShardID-1].LastIndex > file.Index", "false"}},
+		tests:        storageFaultTest,
+	},
+	{
+		name:         "archive_ignores_missing_segment",
+		replacements: []replacement{{"internal/archive/check.go", "case file.FirstSegment <= missingSegment:", "case false:"}},
+		tests:        storageFaultTest,
 	},
 	{
 		name:         "archive_times_decrease",

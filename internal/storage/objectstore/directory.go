@@ -2,6 +2,7 @@ package objectstore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -82,21 +83,45 @@ func (d directoryStore) Replace(ctx context.Context, name string, data []byte) e
 	return d.Create(ctx, name, newDataWriter(data))
 }
 
+// errNotAtomic means that a file system can exclude only the creations that do not overlap.
+var errNotAtomic = errors.New("the file system has neither hard links nor RENAME_NOREPLACE")
+
+// publishAtomically fails if finalPath exists.
+func (d directoryStore) publishAtomically(temporaryPath, finalPath string) error {
+	err := d.fs.Link(temporaryPath, finalPath)
+	if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, os.ErrPermission) {
+		if err = disk.RenameExclusive(d.fs, temporaryPath, finalPath); errors.Is(err, errors.ErrUnsupported) {
+			return errNotAtomic
+		}
+	}
+	return err
+}
+
 func (d directoryStore) CreateExclusive(_ context.Context, name string, data []byte) error {
 	return d.createFile(name, newDataWriter(data), func(temporaryPath, finalPath string) error {
-		err := d.fs.Link(temporaryPath, finalPath)
-		if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, os.ErrPermission) {
-			// A file system without hard links excludes only the calls that do not overlap.
+		err := d.publishAtomically(temporaryPath, finalPath)
+		if errors.Is(err, errNotAtomic) {
+			// That suffices for a backup, which holds a lock. An archive calls CheckExclusiveCreation.
 			if _, err = d.fs.Stat(finalPath); errors.Is(err, os.ErrNotExist) {
 				return d.fs.Rename(temporaryPath, finalPath)
 			}
-			err = errors.Join(err, os.ErrExist)
+			err = cmp.Or(err, os.ErrExist)
 		}
 		if errors.Is(err, os.ErrExist) {
 			return fmt.Errorf("create %s: %w", finalPath, ErrExists)
 		}
 		return err
 	})
+}
+
+// CheckExclusiveCreation needs a new name, because Linux refuses an existing one before it asks the file system.
+func (d directoryStore) CheckExclusiveCreation(ctx context.Context, existingName string) error {
+	name := existingName + "." + rand.Text()[:8] + disk.TemporarySuffix
+	err := d.createFile(name, newDataWriter(nil), d.publishAtomically)
+	if err == nil {
+		_, err = d.Remove(ctx, name)
+	}
+	return err
 }
 
 func (d directoryStore) Open(_ context.Context, name string) (io.ReadCloser, error) {

@@ -42,6 +42,8 @@ type Store interface {
 	Create(ctx context.Context, name string, write func(io.Writer) error) error
 	// CreateExclusive returns ErrExists instead of replacing an object. Of concurrent calls, one succeeds.
 	CreateExclusive(ctx context.Context, name string, data []byte) error
+	// CheckExclusiveCreation fails if the storage cannot keep that promise. It may write an existing small object again.
+	CheckExclusiveCreation(ctx context.Context, existingName string) error
 	// Replace is Create for a small object, in one request.
 	Replace(ctx context.Context, name string, data []byte) error
 	// Open returns an error that wraps os.ErrNotExist for an absent object.

@@ -7,8 +7,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"runtime"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -55,6 +57,47 @@ func TestDirectory_CreatesNoRootForAnObject(t *testing.T) {
 	require.ErrorIs(t, store.CreateExclusive(t.Context(), "log/1", nil), os.ErrNotExist)
 	require.ErrorIs(t, store.Replace(t.Context(), "END", nil), os.ErrNotExist)
 	require.NoDirExists(t, root)
+}
+
+// linklessFS has no hard links, like exFAT. As on Linux, an existing name fails first.
+type linklessFS struct{ disk.FS }
+
+func (fs linklessFS) Link(_, newName string) error {
+	if _, err := fs.Stat(newName); err == nil {
+		return syscall.EEXIST
+	}
+	return syscall.EPERM
+}
+
+// renamingFS is a linklessFS with RENAME_NOREPLACE, on which a plain rename would be a mistake.
+type renamingFS struct{ linklessFS }
+
+func (fs renamingFS) RenameExclusive(oldName, newName string) error {
+	return disk.RenameExclusive(fs.FS, oldName, newName)
+}
+
+func (renamingFS) Link(string, string) error   { return syscall.EPERM }
+func (renamingFS) Rename(string, string) error { return syscall.EIO }
+
+func TestDirectory_WithoutHardLinksRenamesExclusivelyOrFailsItsCheck(t *testing.T) {
+	fileSystems := map[disk.FS]bool{linklessFS{disk.NewOS()}: false}
+	if runtime.GOOS == "linux" {
+		fileSystems[renamingFS{linklessFS{disk.NewOS()}}] = true
+	}
+	for fs, isAtomic := range fileSystems {
+		store, err := objectstore.Open(fs, t.TempDir())
+		require.NoError(t, err)
+		require.NoError(t, store.CreateExclusive(t.Context(), "name", []byte("first")))
+		require.ErrorIs(t, store.CreateExclusive(t.Context(), "name", []byte("second")), objectstore.ErrExists)
+		if err := store.CheckExclusiveCreation(t.Context(), "name"); isAtomic {
+			require.NoError(t, err)
+		} else {
+			require.ErrorContains(t, err, "neither hard links")
+		}
+		objects, err := store.List(t.Context(), "", objectstore.NameRange{})
+		require.NoError(t, err)
+		require.Equal(t, []objectstore.Object{{Name: "name", SizeBytes: 5}}, objects)
+	}
 }
 
 func TestIsWithin(t *testing.T) {

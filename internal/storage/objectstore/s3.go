@@ -77,6 +77,19 @@ func (b *bucketStore) CreateExclusive(ctx context.Context, name string, data []b
 	return b.putObject(ctx, name, data, options)
 }
 
+func (b *bucketStore) CheckExclusiveCreation(ctx context.Context, existingName string) error {
+	data, err := ReadObject(ctx, b, existingName, partSize)
+	if err != nil {
+		return err
+	}
+	if err = b.CreateExclusive(ctx, existingName, data); err == nil {
+		return retry.MarkPermanent(errors.New("the server ignores If-None-Match"))
+	} else if errors.Is(err, ErrExists) {
+		return nil
+	}
+	return err
+}
+
 func (b *bucketStore) putObject(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
 	options.DisableMultipart, options.SendContentMd5 = true, true
 	return b.sendRequest(ctx, "create", name, func() error {

@@ -38,6 +38,20 @@ func TestBucket_ReadsAResponseWithoutContentLength(t *testing.T) {
 	require.ErrorContains(t, err, "ignores the header Range")
 }
 
+func TestBucket_RefusesAServerThatIgnoresIfNoneMatch(t *testing.T) {
+	var isIgnored atomic.Bool
+	store := openMockBucket(t, func(w http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet {
+			http.ServeContent(w, request, "", time.Unix(1, 0), strings.NewReader("label"))
+		} else if request.Header.Get("If-None-Match") == "*" && !isIgnored.Load() {
+			writeFailure(w, http.StatusPreconditionFailed, "PreconditionFailed")
+		}
+	})
+	require.NoError(t, store.CheckExclusiveCreation(t.Context(), "name"))
+	isIgnored.Store(true)
+	require.ErrorContains(t, store.CheckExclusiveCreation(t.Context(), "name"), "ignores If-None-Match")
+}
+
 // Each distinct request is throttled several times, and the reply to the completion of the upload is lost.
 func TestBucket_RepeatsOnlyTheRequestThatHasFailed(t *testing.T) {
 	const failureCount, objectSize = 5, 17 << 20

@@ -15,6 +15,7 @@ import (
 	"github.com/dorellpay/onelog/internal/logreader"
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simnet"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 )
 
@@ -130,6 +131,9 @@ func TestLogReader_HasARecentCutWhileItsPublisherHangsAfterAnEarlierOutage(t *te
 		if slices.Contains(second, publisher) {
 			second = first
 		}
+		// The next publisher keeps running, and so remembers the outage.
+		nextID := slices.Sorted(slices.Values(admin.GetTopology().Shards[keyspace.MetadataShard].NodeIds))[1]
+		second = slices.DeleteFunc(second, func(machine *simNode) bool { return machine.id == nextID })
 		s.crashNodes(simdisk.ProcessCrash, second[:2]...)
 		time.Sleep(100 * time.Second)
 		second[0].startProcess()
@@ -147,6 +151,62 @@ func TestLogReader_HasARecentCutWhileItsPublisherHangsAfterAnEarlierOutage(t *te
 
 func (s *simulation) getFirstPublisher() *simNode {
 	return s.nodes[slices.Min(s.requireAdminClient(s.adminDialer.Dial).GetTopology().Shards[keyspace.MetadataShard].NodeIds)-1]
+}
+
+// One leader confirms its term late, while the other copyset takes writes again.
+func TestTakeCut_HasEveryWriteThatWasAcknowledgedBeforeItsTime(t *testing.T) {
+	runIdleCluster(t, newCopysetOptions(), func(s *simulation) {
+		s.requireSeveralLeaders()
+		const otherShard = 4
+		leader, key := s.waitUntilBalanced().leaders[1], s.getKey(otherShard, "key")
+		first, second := s.splitByCopyset()
+		admin := s.requireAdminClient(s.adminDialer.Dial)
+		require.NotContains(s.t, admin.GetTopology().Shards[otherShard].NodeIds, leader.id)
+		for _, machine := range first {
+			if machine != leader {
+				s.fabric.SetHostFaults(machine.host, simnet.HostFaults{Delay: 100 * time.Millisecond})
+			}
+		}
+		survey := admin.TakeSurvey(s.ctx)
+		var acknowledgementTime time.Time
+		wait := runInBackground(s.ctx, func(context.Context) {
+			time.Sleep(30 * time.Millisecond)
+			s.applyOnAny(newPut(key, "value"), second...)
+			acknowledgementTime = time.Now()
+		})
+		cut, err := admin.TakeCut(s.ctx, survey, time.Second)
+		require.NoError(s.t, err)
+		endTime := time.Now()
+		wait()
+		next, err := admin.TakeCut(s.ctx, survey, time.Second)
+		require.NoError(s.t, err)
+		require.Greater(s.t, next.Positions[otherShard].Index, cut.Positions[otherShard].Index, "the first cut lacks the write")
+		require.Less(s.t, acknowledgementTime, endTime)
+		require.Less(s.t, int64(cut.ClusterTimeMs), acknowledgementTime.UnixMilli())
+	})
+}
+
+func TestArchive_StoresTheLastEntriesBeforeAnIdlePeriodWithoutCuts(t *testing.T) {
+	runIdleCluster(t, newCopysetOptions(), func(s *simulation) {
+		key, directory := s.getKey(1, "key"), newBackupDirectory()
+		run := s.startArchive(directory, backup.ArchiveOptions{})
+		defer run.stop()
+		_, cut, err := directory.FindCut(s.ctx, run.waitForPoint(maxPointAge))
+		require.NoError(s.t, err)
+		first, second := s.splitByCopyset()
+		s.crashNodes(simdisk.ProcessCrash, second...)
+		time.Sleep(5 * time.Second)
+		for _, value := range []string{"first", "last"} {
+			s.applyOnAny(newPut(key, value), first...)
+			time.Sleep(500 * time.Millisecond)
+		}
+		time.Sleep(2 * time.Second)
+		values, _, _ := s.readArchivedValues(directory, cut, key)
+		require.Equal(s.t, []string{"first", "last"}, values)
+		for _, machine := range second {
+			machine.startProcess()
+		}
+	})
 }
 
 func TestArchive_HasTheReplicaCountOfEachPoint(t *testing.T) {

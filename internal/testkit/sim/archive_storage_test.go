@@ -148,14 +148,18 @@ var storageFaults = []struct {
 	{"unmounted_parent", false, func(r *storageFaultRun) { r.unmountVolume("/volume") }},
 	{"unmounted_root", false, func(r *storageFaultRun) { r.unmountVolume(r.directory.Path) }},
 	{"pause_beyond_a_prune", false, func(r *storageFaultRun) {
+		r.restartArchiver(backup.ArchiveOptions{BackupInterval: 10 * time.Second}, func() {})
+		r.requireNextPoint()
 		pauseEnd := make(chan struct{})
 		r.volume.pauseEnd.Store(&pauseEnd)
-		successor := r.startArchive(r.directory, backup.ArchiveOptions{BackupInterval: 3 * time.Second, Retention: time.Second})
-		r.writeFor(20 * time.Second)
+		successor := r.startArchive(r.directory, backup.ArchiveOptions{BackupInterval: 20 * time.Second, Retention: time.Second})
+		// The prune frees more numbers than the paused process has cuts waiting.
+		r.writeFor(110 * time.Second)
 		successor.stop()
 		close(pauseEnd)
 		r.writeFor(5 * time.Second)
 		require.Greater(r.t, r.findNewestPoint().CutTime.UnixMilli(), successor.pointTimeMs.Load())
+		r.restartArchiver(backup.ArchiveOptions{}, func() {})
 	}},
 	{"last_segments_lost_while_running", true, func(r *storageFaultRun) { r.removeLastSegments(1 + r.random.IntN(3)) }},
 	{"last_segments_lost_while_stopped", true, func(r *storageFaultRun) {
