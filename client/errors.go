@@ -81,6 +81,9 @@ type ConditionError struct {
 }
 
 func (e *ConditionError) Error() string {
+	if e.Current.IsErased || e.Current.IsOmitted {
+		return fmt.Sprintf("%v: operation %d, whose result is omitted or erased", ErrConditionFailed, e.Index)
+	}
 	return fmt.Sprintf("%v: operation %d found version %d", ErrConditionFailed, e.Index, e.Current.Version)
 }
 

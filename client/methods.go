@@ -20,12 +20,14 @@ type Record struct {
 	Value []byte
 	// Counter is set by an increment.
 	Counter int64
-	// Version grows with each change of the key. 0 means absent.
+	// Version grows with each change of the key. 0 means absent, unless IsErased or IsOmitted is set.
 	Version uint64
 	// ExpiresAt is set by a get or scan of a record with a TTL.
 	ExpiresAt time.Time
 	// IsErased is set instead of the fields above, in the repeat of a write whose partition was erased since.
 	IsErased bool
+	// IsOmitted is set instead of them if the operation has returned nothing of its record, as with OmitResult.
+	IsOmitted bool
 }
 
 // newRecord copies the value, which would otherwise retain its whole batch. The result's own key replaces key.
@@ -33,7 +35,7 @@ func newRecord(key string, result *onelogv1.Result) Record {
 	if len(result.Key) > 0 {
 		key = string(result.Key)
 	}
-	record := Record{Key: key, Value: bytes.Clone(result.Value), Counter: result.Counter, Version: result.Version, IsErased: result.IsErased}
+	record := Record{Key: key, Value: bytes.Clone(result.Value), Counter: result.Counter, Version: result.Version, IsErased: result.IsErased, IsOmitted: result.IsOmitted}
 	if result.ExpiresAtMs != 0 {
 		record.ExpiresAt = time.UnixMilli(int64(result.ExpiresAtMs))
 	}
@@ -49,7 +51,7 @@ func (c *Client) Get(ctx context.Context, key string, options ...Option) (Record
 	return record, err
 }
 
-// Put sets key and returns its new version. It takes WithTTL, OnExpiry and one condition.
+// Put sets key and returns its new version, or 0 in a repeat after the partition's erasure. It takes WithTTL, OnExpiry and one condition.
 func (c *Client) Put(ctx context.Context, key string, value []byte, options ...Option) (version uint64, err error) {
 	record, err := c.executeOperation(ctx, Operation{kind: request.Put, key: key, value: value, options: options})
 	return record.Version, err
@@ -97,6 +99,8 @@ type Resolution struct {
 // Resolve returns the result of the write with idempotencyKey in the partition of key. If there is none, it cancels
 // idempotencyKey, so that no such write takes effect within the retention. It takes WithRetention. Call it within the
 // write's own retention, after which an applied write counts as cancelled. An error means that nothing was learned.
+//
+// key must be in the partition of the write's first operation. Any other partition answers cancelled, even for an applied write.
 func (c *Client) Resolve(ctx context.Context, key, idempotencyKey string, options ...Option) (Resolution, error) {
 	message := &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Resolve, Key: []byte(key)}}}
 	response, err := c.executeRequest(ctx, message, applyOptions(append(slices.Clip(options), WithIdempotencyKey(idempotencyKey)), message, nil))

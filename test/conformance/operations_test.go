@@ -135,7 +135,11 @@ func checkTransactions(d driver, prefix string) {
 
 	other := "{other:" + prefix[1:]
 	debit.Delta, debit.OmitsResults = -2, true
-	require.Zero(d.t, d.requireApplied(debit, newIncrement(other, 2))[0].Counter)
+	results = d.requireApplied(debit, newIncrement(other, 2), newGet(prefix+"b"))
+	require.Zero(d.t, results[0].Counter)
+	require.Equal(d.t, []bool{true, true, false}, []bool{results[0].IsOmitted, results[1].IsOmitted, results[2].IsOmitted})
+	debit.Delta = -6
+	require.True(d.t, d.requireOutcome(request.ConditionFailed, newRequest(debit)).Results[0].IsOmitted)
 	results = d.requireApplied(newGet(other), newGet(prefix+"a"))
 	require.Equal(d.t, "2 5", fmt.Sprintf("%s %s", results[0].Value, results[1].Value))
 }

@@ -177,7 +177,7 @@ func (r httpReply) convertToResponse(status int) *onelogv1.Response {
 	}
 	for _, record := range records {
 		result := &onelogv1.Result{Key: []byte(getOrZero(record.Key)), Value: []byte(getOrZero(record.Value)), Version: getOrZero(record.Version)}
-		result.ExpiresAtMs = parseExpiry(record.ExpiresAt)
+		result.ExpiresAtMs, result.IsOmitted = parseExpiry(record.ExpiresAt), record.Version == nil
 		response.Results = append(response.Results, result)
 	}
 	return response

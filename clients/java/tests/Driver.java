@@ -150,7 +150,8 @@ public final class Driver {
 
   private static Kv.Result.Builder convertRecord(StoredRecord found) {
     return Kv.Result.newBuilder().setKey(ByteString.copyFromUtf8(found.key())).setValue(found.value()).setCounter(found.counter())
-        .setVersion(found.version()).setExpiresAtMs(convertTime(found.expiresAt())).setIsErased(found.isErased());
+        .setVersion(found.version()).setExpiresAtMs(convertTime(found.expiresAt()))
+        .setIsErased(found.isErased()).setIsOmitted(found.isOmitted());
   }
 
   private static Kv.Response.Builder convertFailure(Throwable failure) {

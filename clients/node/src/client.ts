@@ -168,6 +168,7 @@ export class Client {
   /**
    * Returns the result of the write with idempotencyKey in the partition of key, or else cancels that write. Call it within
    * the write's retention, after which an applied write counts as cancelled. A rejection means that nothing was learned.
+   * key must be in the partition of the write's first operation. Any other partition answers cancelled, even for an applied write.
    */
   async resolve(key: string, idempotencyKey: string, options?: Omit<WriteOptions, "idempotencyKey">): Promise<Resolution> {
     checkArguments("resolve", arguments.length, 3, options, RESOLVE_TYPES);

@@ -9,7 +9,8 @@ export class OneLogError extends Error {
 /** A condition or bound did not hold, and nothing changed. The operation at index saw the record current. */
 export class ConditionFailedError extends OneLogError {
   constructor(readonly index: number, readonly current: StoredRecord) {
-    super(`condition failed: operation ${index} found version ${current.version}`);
+    const state = current.isErased || current.isOmitted ? ", whose result is omitted or erased" : ` found version ${current.version}`;
+    super(`condition failed: operation ${index}${state}`);
   }
 }
 

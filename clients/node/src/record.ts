@@ -14,12 +14,14 @@ export interface StoredRecord {
   readonly value: Buffer;
   /** Set by an increment. */
   readonly counter: bigint;
-  /** Grows with each change of the key. 0 means absent. */
+  /** Grows with each change of the key. 0 means absent, unless isErased or isOmitted is set. */
   readonly version: bigint;
   /** Set by a get or scan of a record with a TTL. */
   readonly expiresAt: Date | undefined;
   /** Set instead of the fields above, in the repeat of a write whose partition was erased since. */
   readonly isErased: boolean;
+  /** Set instead of them if the operation has returned nothing of its record, as with omitResult. */
+  readonly isOmitted: boolean;
 }
 
 const EMPTY = Buffer.alloc(0);
@@ -68,5 +70,6 @@ export function createRecord(key: string, result: kv.Result): StoredRecord {
     version: result.version,
     expiresAt: convertTime(result.expiresAtMs),
     isErased: result.isErased,
+    isOmitted: result.isOmitted,
   };
 }

@@ -80,7 +80,7 @@ def add_result(response: kv.Response, result: Any) -> None:
     elif isinstance(result, onelog.Record):
         response.results.add(key=result.key.encode(), value=result.value, counter=result.counter,
                              version=result.version, expires_at_ms=convert_time(result.expires_at),
-                             is_erased=result.is_erased)
+                             is_erased=result.is_erased, is_omitted=result.is_omitted)
     elif result is None:
         response.results.add()
     else:

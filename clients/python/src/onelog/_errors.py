@@ -19,6 +19,8 @@ class ConditionFailedError(OneLogError):
         self.index, self.current = index, current
 
     def __str__(self) -> str:
+        if self.current.is_erased or self.current.is_omitted:
+            return f"condition failed: operation {self.index}, whose result is omitted or erased"
         return f"condition failed: operation {self.index} found version {self.current.version}"
 
 

@@ -18,11 +18,13 @@ class Record(NamedTuple):
     counter: int
     """Set by an increment."""
     version: int
-    """Grows with each change of the key. 0 means absent."""
+    """Grows with each change of the key. 0 means absent, unless is_erased or is_omitted is set."""
     expires_at: datetime | None
     """Set by a get or scan of a record with a TTL."""
     is_erased: bool
     """Set instead of the fields above, in the repeat of a write whose partition was erased since."""
+    is_omitted: bool = False
+    """Set instead of them if the operation has returned nothing of its record, as with omit_result."""
 
 
 def encode_text(text: str | bytes) -> bytes:
@@ -52,4 +54,4 @@ def create_record(key: str, result: kv.Result) -> Record:
     own_key, expires_at_ms = result.key, result.expires_at_ms
     expires_at = convert_time(expires_at_ms) if expires_at_ms else None
     key = decode_text(own_key) if own_key else key
-    return Record(key, result.value, result.counter, result.version, expires_at, result.is_erased)
+    return Record(key, result.value, result.counter, result.version, expires_at, result.is_erased, result.is_omitted)

@@ -143,7 +143,8 @@ def resolve(
     """Returns the result of the write with idempotency_key in the partition of key, or else cancels that write.
 
     Call it within the write's retention, after which an applied write counts as cancelled. An exception means that
-    nothing was learned.
+    nothing was learned. key must be in the partition of the write's first operation. Any other partition answers
+    cancelled, even for an applied write.
     """
     def decode(response: kv.Response) -> Resolution:
         _check_outcome(response)

@@ -94,7 +94,8 @@ public final class Client implements AutoCloseable {
   /**
    * Returns the result of the write with the idempotency key of options in the partition of key, or else cancels that
    * write. Call it within the write's retention, after which an applied write counts as cancelled. An exception means
-   * that nothing was learned.
+   * that nothing was learned. The key must be in the partition of the write's first operation. Any other partition
+   * answers cancelled, even for an applied write.
    */
   public Resolution resolve(String key, CallOptions options) {
     Operation operation = Operation.create(Kv.OperationType.OPERATION_TYPE_RESOLVE, key, ByteString.EMPTY, 0);

@@ -8,7 +8,8 @@ public final class ConditionFailedException extends OneLogException {
   private final transient StoredRecord current;
 
   ConditionFailedException(int index, StoredRecord current) {
-    super("condition failed: operation " + index + " found version " + Long.toUnsignedString(current.version()));
+    super("condition failed: operation " + index + (current.isErased() || current.isOmitted()
+        ? ", whose result is omitted or erased" : " found version " + Long.toUnsignedString(current.version())));
     this.index = index;
     this.current = current;
   }

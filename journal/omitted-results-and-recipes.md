@@ -1,0 +1,34 @@
+---
+kind: bug
+area: api
+status: current
+---
+# An omitted or erased result read as an absent key, and two recipes gave wrong answers
+
+## How it showed
+
+Independent checks by models found these:
+
+| Fault | Cause |
+|---|---|
+| The resolve of a transfer reported the credited account as absent | An omitted result was an empty one, and version 0 means absent. A repeat has its operations to tell them apart, and a resolve has not |
+| After an erasure, the repeat of `onelog incr` printed the balance 0 | The text output ignored the mark |
+| `resolve` called an applied transfer `cancelled` | The manual allowed any key of "the write's partition", but a transfer has several, and only the first one stores the result |
+| The manual's retry loop never ended | `not_integer`, `overflow` and `cancelled` are stored under the key, and the loop ended only on applied or declined |
+
+## Fix
+
+`Result.is_omitted` is set at the evaluation, so it is stored, and reaches every interface. A decline that a certificate may not read in a resolve has it too.
+Deriving it from the request in each library would have cost no bytes, but needs four copies of the rule, and cannot work for a resolve.
+
+No server can know that another partition has an idempotency key. So a `cancelled` resolve names the partition key for which it holds, and the manual and the libraries say which key to pass.
+That message is built for the response, so the stored cancellation has no partition key for an erasure to remove.
+
+## Cost
+
+Two bytes per omitted result, in the response and in the stored result. The previous release keeps the unknown field, so no format version is needed. Results that it has stored lack the mark until their retention ends.
+
+## Tests
+
+`TestUnknownOutcome` runs the manual's loop and its `resolve` command, and fails if its copy of the loop differs from the page. It compares the three kinds of results over HTTP and on the command line.
+`test/conformance` checks the mark in all four libraries.
