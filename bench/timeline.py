@@ -31,12 +31,11 @@ METRICS = {
     'onelog_device_written_bytes_total{cause="compaction"}': "compact",
     'onelog_device_written_bytes_total{cause="expiry"}': "expiry",
     'onelog_device_written_bytes_total{cause="run_merge"}': "merge",
-    "onelog_table_reused_bytes_total": "reused",
     "onelog_table_size_bytes": "tables",
     "onelog_log_syncs_total": "syncs",
     "go_gc_duration_seconds_count": "gc",
 }
-BYTE_RATES = ("written", "read", "discarded", "log", "flush", "compact", "expiry", "merge", "reused")
+BYTE_RATES = ("written", "read", "discarded", "log", "flush", "compact", "expiry", "merge")
 HEADER = "second p50 median_p99 max_p99 | MB/s: " + " ".join(BYTE_RATES) + " | ksyncs/s gc/s cores stolen | GB: tables disk"
 
 

@@ -80,7 +80,7 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 	counters["log_overhead_bytes"], counters["log_moved_bytes"] = log.OverheadBytes, log.MovedBytes
 	counters["flushes"], counters["flush_bytes"], counters["compaction_bytes"] = tables.FlushCount, tables.FlushBytes, tables.CompactionBytes
 	counters["expiry_bytes"], counters["snapshot_table_bytes"], counters["engine_wal_bytes"] = tables.ExpiryBytes, tables.SnapshotBytes, tables.WALBytes
-	counters["table_reused_bytes"], counters["run_merge_bytes"] = tables.ReusedBytes, tables.RunMergeBytes
+	counters["run_merge_bytes"] = tables.RunMergeBytes
 	counters["idempotency_table_reads"] = tables.ResultReadCount
 	counters["peer_frames"], counters["peer_bytes"] = s.transport.GetSentCounts()
 	counters["peer_dropped_frames"] = s.transport.GetDroppedFrameCount()

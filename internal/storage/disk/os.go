@@ -37,6 +37,20 @@ func getDiskUsage(path string) (vfs.DiskUsage, error) {
 	return usage, err
 }
 
+// GetLinkCount returns the number of hard links of a file, or 0 if its file system does not report that.
+func GetLinkCount(info os.FileInfo) int {
+	switch system := info.Sys().(type) {
+	case *syscall.Stat_t:
+		return int(system.Nlink)
+	case LinkCount:
+		return int(system)
+	}
+	return 0
+}
+
+// LinkCount is the Sys value of a simulated file's os.FileInfo.
+type LinkCount int
+
 // openDirectFile opens the file at path. Its errors have name as their path.
 func openDirectFile(path, name string) (DirectFile, error) {
 	for flag := directFlag; ; {

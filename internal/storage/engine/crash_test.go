@@ -75,12 +75,8 @@ func runScript(device *simdisk.Disk) (result scriptResult) {
 		engine, err = Open(options)
 		return err
 	}
-	enablePool := func() error {
-		time.Sleep(poolIdleTime / 2)
-		return nil
-	}
 	for _, step := range []func() error{
-		flushBoth(0, 30, 0, 0), enablePool, flushBoth(20, 50, 1000, 0), flushBoth(0, 3, 0, 0), flushBoth(60, 2, 0, 5000),
+		flushBoth(0, 30, 0, 0), flushBoth(20, 50, 1000, 0), flushBoth(0, 3, 0, 0), flushBoth(60, 2, 0, 5000),
 		flushBoth(30, 40, 0, 0), install(1, 40), reopen, flushBoth(1, 2, 0, 0), install(0, 0),
 	} {
 		if step() != nil {
@@ -138,7 +134,6 @@ func forEachOperation(t *testing.T, isSelected func(simdisk.Operation) bool, inj
 			})
 			if isReached = injected.Load() != nil; !isReached {
 				require.Positive(t, result.stats.CompactionBytes)
-				require.Positive(t, result.stats.ReusedBytes)
 				require.Positive(t, result.stats.ExpiryBytes)
 				require.Positive(t, result.stats.RunMergeBytes)
 				require.EqualValues(t, 7, result.acknowledged[0].index)

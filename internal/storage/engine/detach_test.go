@@ -22,9 +22,9 @@ func newDetachedView(t *testing.T, engine *Engine, lower, upper []byte) *View {
 	return view
 }
 
-// listTableFiles returns the names of the table files, once the pool is empty.
+// listTableFiles returns the names of the table files, once the paced removals have ended.
 func listTableFiles(t *testing.T, engine *Engine) []string {
-	time.Sleep(2 * poolIdleTime)
+	time.Sleep(4 * maxPause)
 	names, err := engine.options.FS.List(testDirectory)
 	require.NoError(t, err)
 	return slices.DeleteFunc(names, func(name string) bool { return !isTable(name) })
@@ -55,8 +55,6 @@ func TestDetach_KeepsOnlyTheFilesOfItsRange(t *testing.T) {
 		for _, view := range views {
 			require.Len(t, listTableFiles(t, engine), ownCount+int(engine.GetStats().TableCount))
 			require.Equal(t, ownBytes, engine.GetStats().ObsoleteBytes)
-			// These tables would overwrite the view's files if the pool had them.
-			installRecords(testSpans[1], 1000)
 			records, err := collectRecords(view, 0)
 			require.NoError(t, err)
 			require.Equal(t, model.records, records)

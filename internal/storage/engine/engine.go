@@ -144,7 +144,6 @@ func Open(options Options) (*Engine, error) {
 	e.calls.Go(e.runDamageTracker)
 	e.calls.Go(e.runRereads)
 	e.calls.Go(e.runFilterBuilder)
-	e.calls.Go(e.runPoolTrimmer)
 	return e, nil
 }
 
@@ -182,7 +181,6 @@ func newEngine(options Options) *Engine {
 	e.removals = &removalTracker{FS: options.FS}
 	e.fs = &guardedFS{FS: e.removals, ctx: e.ctx, cancel: e.cancel, pauseCompaction: e.pauseMaintenance, pauseRemoval: e.pauseRemoval}
 	e.fs.descriptors = newDescriptorCache(options.MaxOpenTableCount)
-	e.fs.pool.inodes = map[string]*tableInode{}
 	e.pebbleOptions = e.makePebbleOptions()
 	return e
 }

@@ -39,7 +39,6 @@ type guardedFS struct {
 	pauseCompaction func(startTime time.Time)
 	// pauseRemoval follows each step of the removal of a large table.
 	pauseRemoval func(startTime time.Time)
-	pool         filePool
 	descriptors  *descriptorCache
 	retained     retainedFiles
 }
@@ -104,7 +103,11 @@ func (fs *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fi
 		if err := context.Cause(fs.ctx); err != nil {
 			return nil, err
 		}
-		return &tableFile{fs: fs, path: name, category: category, resumeTime: time.Now()}, nil
+		file, err := fs.FS.Create(name, category)
+		if err != nil {
+			return nil, err
+		}
+		return &tableFile{File: file, fs: fs, category: category, resumeTime: time.Now()}, nil
 	}
 	file := &metadataFile{fs: fs}
 	if isUnused(name) {
@@ -144,20 +147,12 @@ func (fs *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, err
 	if err != nil {
 		return nil, fs.checkOpenError(err)
 	}
-	return &openedTable{File: checkedFile{file}, fs: fs, path: name, inode: fs.pool.openTable(name)}, nil
+	return &openedTable{File: checkedFile{file}, fs: fs, path: name}, nil
 }
 
 // openReopenable opens a table within the limit of descriptors. Its file must stay until it is closed.
 func (fs *guardedFS) openReopenable(name string, options ...vfs.OpenOption) (vfs.File, error) {
 	return fs.descriptors.openFile(func() (vfs.File, error) { return fs.FS.Open(name, options...) })
-}
-
-func (fs *guardedFS) Link(oldName, newName string) error {
-	err := fs.FS.Link(oldName, newName)
-	if err == nil {
-		fs.pool.addLink(oldName, newName)
-	}
-	return err
 }
 
 func (fs *guardedFS) Stat(name string) (vfs.FileInfo, error) {
@@ -193,33 +188,31 @@ func (fs *guardedFS) Remove(name string) error {
 	if isPostponed || fs.failure.Load() != nil {
 		return nil
 	}
-	// A staged table that is its file's last link belongs to a failed ingestion, and the cause may be a lack of space.
-	isPooled, isUnused := fs.pool.removeLink(name, !fs.isStaged(name))
-	if isPooled {
-		return nil
-	}
-	return fs.removeFile(name, isUnused)
-}
-
-// removeFile frees the blocks of a table in steps of removalStepSize if isUnused is set, which is that of filePool.removeLink.
-func (fs *guardedFS) removeFile(name string, isUnused bool) error {
-	if fs.failure.Load() != nil {
-		return nil
-	}
 	if isManifest(fs.PathBase(name)) {
 		_ = fs.FS.Remove(name + disk.CopySuffix) // The next Open removes a copy that remains.
 	}
-	if isTable(name) && !fs.isStaged(name) && fs.onFailure.Load() != nil {
-		if info, err := fs.FS.Stat(name); err == nil && info.Size() >= removalStepSize {
-			for size := info.Size() - removalStepSize; isUnused && size > 0 && err == nil; size -= removalStepSize {
-				startTime := time.Now()
-				err = fs.Truncate(name, size) // After an error, Remove frees the remainder.
-				fs.pauseRemoval(startTime)
-			}
-			defer fs.pauseRemoval(time.Now())
-		}
+	// A staged table that is its file's last link belongs to a failed ingestion, and the cause may be a lack of space.
+	if isTable(name) && !fs.isStaged(name) && fs.onFailure.Load() != nil && fs.truncateInSteps(name) {
+		defer fs.pauseRemoval(time.Now())
 	}
 	return fs.checkOpenError(fs.FS.Remove(name))
+}
+
+// truncateInSteps frees the blocks of an obsolete table in steps of removalStepSize, while its file has no other link,
+// such as one in salvageDirectory or an operator's. It reports whether the table had at least that size.
+func (fs *guardedFS) truncateInSteps(name string) (isLarge bool) {
+	for ; ; isLarge = true {
+		info, err := fs.FS.Stat(name)
+		if err != nil || info.Size() < removalStepSize {
+			return isLarge
+		}
+		startTime := time.Now()
+		// After an error, Remove frees the remainder.
+		if disk.GetLinkCount(info) != 1 || fs.Truncate(name, info.Size()-removalStepSize) != nil {
+			return true
+		}
+		fs.pauseRemoval(startTime)
+	}
 }
 
 // metadataFile is a MANIFEST, a marker or a directory. With a nil File it

@@ -97,7 +97,7 @@ func (e *Engine) recoverManifest() error {
 	return disk.IgnoreFullDisk(disk.ReplaceFile(fs, path+disk.CopySuffix, data))
 }
 
-// removeObsoleteTables deletes pooled files and the output of an interrupted compaction, which may fill the disk.
+// removeObsoleteTables deletes obsolete tables and the output of an interrupted compaction, which may fill the disk.
 // Pebble does so only after it has written a new MANIFEST. data is the content of the MANIFEST at path.
 func (e *Engine) removeObsoleteTables(path string, data []byte) error {
 	fs, directory := e.options.FS, e.options.Directory

@@ -53,7 +53,7 @@ func (e *Engine) pauseWork(startTime time.Time, headroom float64) {
 }
 
 // pauseRemoval follows the removal or truncation of a file, which began at startTime. With online discard, a removal can block the
-// device for about 0.5 ms per MiB, so the files of a compaction or of the pool would together stall the log's syncs.
+// device for about 0.5 ms per MiB, so the files of a compaction would together stall the log's syncs.
 // It ignores congestion, because Pebble's queue of removals is bounded. See journal/thirty-minutes.md.
 func (e *Engine) pauseRemoval(startTime time.Time) {
 	if !e.isShortOfSpace.Load() && !e.tuning.SkipsPauses {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -68,7 +69,11 @@ func (e *Engine) LoadPositions(bootID uint64) {
 	byShard := map[uint32]tablePosition{}
 	for decoder := wire.NewDecoder(readPositions(&e.options, bootID)); decoder.Len() > 0; {
 		shardID := uint32(decoder.ReadUvarint())
-		byShard[shardID] = tablePosition{replicaID: decoder.ReadUvarint(), minIndex: decoder.ReadUvarint()}
+		position := tablePosition{replicaID: decoder.ReadUvarint(), minIndex: decoder.ReadUvarint()}
+		// The disk may have lost the write with which a salvage removed the position.
+		if _, err := e.options.FS.Stat(e.getSalvagePath(shardID)); errors.Is(err, os.ErrNotExist) {
+			byShard[shardID] = position
+		}
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"testing/synctest"
@@ -17,6 +18,7 @@ func TestPositions_DescribeOnlyCompleteTablesOfTheirReplica(t *testing.T) {
 	for name, test := range map[string]struct {
 		installed           *nodev1.AppliedState
 		isSalvaged, isKnown bool
+		losesWrite          bool
 		skippedBootCount    uint64
 	}{
 		"unchanged":       {isKnown: true},
@@ -24,12 +26,14 @@ func TestPositions_DescribeOnlyCompleteTablesOfTheirReplica(t *testing.T) {
 		"replaced":        {installed: &nodev1.AppliedState{ReplicaId: replicaID + 1, Index: flushedIndex}},
 		"erased":          {installed: &nodev1.AppliedState{ReplicaId: replicaID, Erased: true}},
 		"salvaged":        {isSalvaged: true},
+		"lost_write":      {isSalvaged: true, losesWrite: true},
 		"earlier_release": {skippedBootCount: 1},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			d, tables := openLayeredEngine(t, rand.New(rand.NewPCG(1, 1)))
 			require.NoError(t, d.device.FlipBit(tables[1].Path, 8*tables[1].Size/2))
 			d.reopen()
+			d.device.KeepOverwrittenSectors()
 			d.LoadPositions(1)
 			require.NoError(t, d.Flush(t.Context(), []FlushRequest{{Span: span, State: &nodev1.AppliedState{ReplicaId: replicaID, Index: flushedIndex}}}))
 			require.NoError(t, d.StorePositions())
@@ -37,6 +41,9 @@ func TestPositions_DescribeOnlyCompleteTablesOfTheirReplica(t *testing.T) {
 				require.NoError(t, d.NewInstaller(span).Commit(t.Context(), test.installed))
 			} else if test.isSalvaged {
 				d.salvageFirstShard()
+			}
+			if test.losesWrite {
+				require.NoError(t, d.device.LoseWrites(getPositionsPath(&d.options), 0, math.MaxInt64))
 			}
 
 			// This engine reads no state key.

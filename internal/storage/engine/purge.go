@@ -80,7 +80,7 @@ func (e *Engine) purgeRuns(ctx context.Context, owner *shard) error {
 	return e.rewriteRuns(ctx, owner, set.listRuns(), shardTime)
 }
 
-// waitForObsoleteFiles returns once each table file that is not live now has been deleted, has been reused, or has become live.
+// waitForObsoleteFiles returns once each table file that is not live now has been deleted or has become live.
 func (e *Engine) waitForObsoleteFiles(ctx context.Context, owner *shard) error {
 	var awaited []string
 	for isFirst := true; ; isFirst = false {
@@ -106,7 +106,6 @@ func (e *Engine) waitForObsoleteFiles(ctx context.Context, owner *shard) error {
 		if len(awaited) == 0 {
 			break
 		}
-		e.trimPool(0)
 		if err := clock.Sleep(ctx, purgePollInterval); err != nil {
 			return err
 		}

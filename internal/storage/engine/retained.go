@@ -5,7 +5,7 @@ import (
 	"sync"
 )
 
-// retainedFiles postpones the removal, and so the reuse, of the table files that detached views read.
+// retainedFiles postpones the removal of the table files that detached views read.
 //
 // Invariant: a file is added only while an iterator pins it, so Pebble has not yet tried to remove it.
 type retainedFiles struct {

@@ -423,7 +423,6 @@ func TestPurge_LeavesNoOldVersionInAnyFile(t *testing.T) {
 		}
 		f.flushRecords(makeAllKinds(100), 1)
 		before := f.model
-		time.Sleep(poolIdleTime / 2)
 		f.flushRecords(makeAllKinds(3), 1)
 		f.flushRecords(map[string]string{string(makeKey(f.span, 50)): "", string(makeKey(f.span, 1050)): ""}, 1)
 		var oldVersions []string

@@ -126,11 +126,10 @@ func (e *Engine) keepDamagedTable(shardID uint32, index int, lost unreadableRang
 	if err := disk.MakeDirectory(fs, directory); err != nil {
 		return err
 	}
-	// The link counts in the pool, which therefore never reuses the file.
 	path := fs.PathJoin(directory, lost.fileName)
 	if _, err := fs.Stat(path); errors.Is(err, os.ErrNotExist) {
 		tablePath := fs.PathJoin(e.options.Directory, lost.fileName)
-		if e.fs.Link(tablePath, path) != nil {
+		if fs.Link(tablePath, path) != nil {
 			if err := vfs.Copy(fs, tablePath, path+disk.TemporarySuffix); err != nil {
 				return err
 			}

@@ -21,8 +21,6 @@ type Stats struct {
 	FlushCount, FlushStallCount uint64
 	// Bytes written, by cause. WALBytes is Pebble's own count, and is always 0.
 	FlushBytes, CompactionBytes, ExpiryBytes, RunMergeBytes, SnapshotBytes, ManifestBytes, WALBytes uint64
-	// ReusedBytes is the part of those bytes that has overwritten obsolete tables.
-	ReusedBytes uint64
 	// RewriteBacklog is the number of shards that wait for an expiry check or rewrite.
 	RewriteBacklog uint64
 	// FilterBytes is the memory of the key filters.
@@ -47,7 +45,6 @@ func (e *Engine) GetStats() Stats {
 	stats.MaintenanceProblem = cmp.Or(stats.MaintenanceProblem, e.runMaintainer.getProblem(), e.filterLoader.getProblem())
 	stats.ObsoleteBytes += e.fs.retained.getObsoleteSize()
 	stats.RunBacklog, stats.ResultReadCount = uint64(e.runCandidates.countShards()), e.resultReadCount.Load()
-	stats.ReusedBytes = e.fs.pool.getReusedBytes()
 	stats.RewriteBacklog, stats.FilterBytes = uint64(e.scheduler.expiryCandidates.countShards()), uint64(e.getFilterBytes())
 	return stats
 }

@@ -16,16 +16,16 @@ const writebackSize = 256 << 10
 
 // tableFile writes a table in units of writebackSize and starts the writeback
 // of each. Its writes fail once the engine stops, which ends a compaction.
+//
+// Invariant: the file is new. No checksum identifies a table, so after a lost write
+// the blocks of an overwritten table would pass as new ones. See journal/lost-write-to-reused-table.md.
 type tableFile struct {
-	// File is nil until the table has selected one. Before that Pebble calls only the methods below.
+	// File is nil after a failed write. Pebble then calls only the methods below.
 	vfs.File
 	fs       *guardedFS
-	path     string
 	category vfs.DiskWriteCategory
-	// waiting are the full buffers before buffer that wait for the file.
-	waiting [][]byte
-	buffer  []byte
-	offset  int64
+	buffer   []byte
+	offset   int64
 	// resumeTime is the end of the last pause.
 	resumeTime time.Time
 	// failure is the first error of writeBuffers.
@@ -45,9 +45,7 @@ func (f *tableFile) Write(data []byte) (int, error) {
 		if len(f.buffer) < writebackSize {
 			break
 		}
-		if f.File == nil && f.fs.ctx.Err() == nil && f.fs.pool.reserveBuffer(f.getUnwrittenSize()) {
-			f.waiting, f.buffer = append(f.waiting, f.buffer), nil
-		} else if err := f.writeBuffers(); err != nil {
+		if err := f.writeBuffers(); err != nil {
 			return 0, err
 		}
 		if f.category == compactionCategory {
@@ -56,22 +54,6 @@ func (f *tableFile) Write(data []byte) (int, error) {
 		}
 	}
 	return len(data), nil
-}
-
-func (f *tableFile) getUnwrittenSize() int64 {
-	return int64(len(f.waiting)*writebackSize + len(f.buffer))
-}
-
-func (f *tableFile) openFile() (err error) {
-	if oldPath := f.fs.pool.takeFile(f.getUnwrittenSize()); oldPath == "" {
-		f.File, err = f.fs.FS.Create(f.path, f.category)
-	} else if f.File, err = f.fs.ReuseForWrite(oldPath, f.path, f.category); err != nil {
-		_ = f.fs.FS.Remove(oldPath)
-	}
-	if err != nil {
-		f.File = nil
-	}
-	return err
 }
 
 // writeBuffers closes the file at its first error, because Pebble's Abort skips Close if Sync fails.
@@ -89,51 +71,26 @@ func (f *tableFile) flushBuffers() error {
 	if err := context.Cause(f.fs.ctx); err != nil {
 		return err
 	}
-	if f.File == nil {
-		if err := f.openFile(); err != nil {
-			return err
-		}
+	size, err := f.File.Write(f.buffer)
+	f.fs.tableBytes.Add(uint64(size))
+	if f.offset += int64(size); err == nil && size == writebackSize {
+		_, err = f.SyncTo(f.offset)
 	}
-	for _, buffer := range append(f.waiting, f.buffer) {
-		size, err := f.File.Write(buffer)
-		f.fs.tableBytes.Add(uint64(size))
-		if f.offset += int64(size); err == nil && size == writebackSize {
-			_, err = f.SyncTo(f.offset)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	f.discardBuffers()
-	return nil
-}
-
-func (f *tableFile) discardBuffers() {
-	f.fs.pool.releaseBuffers(len(f.waiting))
-	f.waiting, f.buffer = nil, f.buffer[:0]
+	f.buffer = f.buffer[:0]
+	return err
 }
 
 func (f *tableFile) Sync() error {
 	if err := f.writeBuffers(); err != nil {
 		return err
 	}
-	if err := f.File.SyncData(); err != nil {
-		return err
-	}
-	// Pebble skips its sync of the directory if another has followed its call of Create.
-	if !f.fs.isStaged(f.path) {
-		if err := f.fs.syncParent(f.path); err != nil {
-			return err
-		}
-	}
-	f.fs.pool.addTable(f.path, f.offset)
-	return nil
+	return f.File.SyncData()
 }
 
 func (f *tableFile) SyncData() error { return f.Sync() }
 
 func (f *tableFile) Close() error {
-	if f.discardBuffers(); f.File == nil {
+	if f.File == nil {
 		return nil
 	}
 	return f.File.Close()
@@ -144,8 +101,6 @@ type openedTable struct {
 	vfs.File
 	fs   *guardedFS
 	path string
-	// inode is nil for a file that never enters the pool.
-	inode *tableInode
 }
 
 func (f *openedTable) ReadAt(buffer []byte, offset int64) (int, error) {
@@ -155,11 +110,4 @@ func (f *openedTable) ReadAt(buffer []byte, offset int64) (int, error) {
 		f.fs.checkTableRead(f.path, err)
 	}
 	return size, err
-}
-
-func (f *openedTable) Close() error {
-	if f.inode != nil {
-		defer f.fs.pool.closeTable(f.inode)
-	}
-	return f.File.Close()
 }

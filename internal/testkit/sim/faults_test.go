@@ -58,6 +58,7 @@ var faults = []fault{
 	{"replica removal", (*injection).removeRandomReplica},
 	{"drain", (*injection).drainTarget},
 	{"slow workers", (*injection).delayWorkers},
+	{"lost write", (*injection).loseRandomWrites},
 }
 
 func pickOne[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }

@@ -59,7 +59,7 @@ type Disk struct {
 	usedBytes  int64
 	tornPaths  []string
 
-	cachesFailedSyncs bool
+	cachesFailedSyncs, keepsOverwrittenSectors bool
 }
 
 // New returns an empty disk. seed determines the result of TornPowerLoss.
@@ -252,6 +252,7 @@ func (d *Disk) Clone() *Disk {
 	copies := map[*inode]*inode{}
 	clone.root = d.root.cloneTree(copies)
 	clone.sequence, clone.capacity, clone.usedBytes = d.sequence, d.capacity, d.usedBytes
+	clone.keepsOverwrittenSectors = d.keepsOverwrittenSectors
 	clone.cachesFailedSyncs, clone.tornPaths = d.cachesFailedSyncs, slices.Clone(d.tornPaths)
 	for _, update := range d.unsynced {
 		changes := slices.Clone(update.changes)

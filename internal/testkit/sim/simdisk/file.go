@@ -148,6 +148,9 @@ func (f *file) Sync() error {
 		})
 	}
 	return f.runOperation(KindSync, func() error {
+		if f.mount.disk.keepsOverwrittenSectors {
+			f.node.saveOverwrittenSectors()
+		}
 		f.node.syncData()
 		return nil
 	})
@@ -168,16 +171,17 @@ func (*file) Fd() uintptr                { return vfs.InvalidFd }
 
 // fileInfo implements vfs.FileInfo.
 type fileInfo struct {
-	name string
-	size int64
-	mode fs.FileMode
+	name      string
+	size      int64
+	mode      fs.FileMode
+	linkCount disk.LinkCount
 }
 
 func newFileInfo(name string, node *inode) fileInfo {
 	if node.isDirectory() {
-		return fileInfo{path.Base(name), 0, fs.ModeDir | 0o755}
+		return fileInfo{path.Base(name), 0, fs.ModeDir | 0o755, 1}
 	}
-	return fileInfo{path.Base(name), int64(len(node.data)), 0o644}
+	return fileInfo{path.Base(name), int64(len(node.data)), 0o644, disk.LinkCount(node.linkCount)}
 }
 
 func (i fileInfo) Name() string         { return i.name }
@@ -185,5 +189,5 @@ func (i fileInfo) Size() int64          { return i.size }
 func (i fileInfo) Mode() fs.FileMode    { return i.mode }
 func (i fileInfo) IsDir() bool          { return i.mode.IsDir() }
 func (fileInfo) ModTime() time.Time     { return time.Time{} }
-func (fileInfo) Sys() any               { return nil }
+func (i fileInfo) Sys() any             { return i.linkCount }
 func (fileInfo) DeviceID() vfs.DeviceID { return vfs.DeviceID{} }

@@ -17,6 +17,8 @@ type inode struct {
 	// The device holds zeros for the bytes from durableSize on.
 	dirtySectors map[int64]*dirtySector
 	hasDirectIO  bool // an unsynced write bypassed the page cache
+	// overwrittenSectors has the content of each sector before its last synced write. Its values are immutable.
+	overwrittenSectors map[int64]*[SectorSize]byte
 
 	entries        map[string]*inode // nil for a regular file
 	durableEntries map[string]durableEntry
@@ -182,6 +184,7 @@ func (n *inode) cloneTree(copies map[*inode]*inode) *inode {
 		sectorCopy := *sector
 		clone.dirtySectors[index] = &sectorCopy
 	}
+	clone.overwrittenSectors = maps.Clone(n.overwrittenSectors)
 	clone.entries, clone.durableEntries = maps.Clone(n.entries), maps.Clone(n.durableEntries)
 	for name, child := range n.entries {
 		clone.entries[name] = child.cloneTree(copies)
