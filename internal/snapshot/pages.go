@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/dorellpay/onelog/internal/keyspace"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -40,7 +41,7 @@ func findPageEntry(page *nodev1.RepairPage, key []byte) (index int, found bool) 
 // between the pages' states.
 //
 // Unless the gaps of all pages share a key and a log index, some replica can read each key's last change.
-// So every record is in some page, and pages that agree are right. See journal/overlapping-damage.md.
+// So every record is in some page, if only as unreadable, and pages that agree are right. See journal/overlapping-damage.md.
 func MergePages(pages []*nodev1.RepairPage, position []byte) *nodev1.RepairPage {
 	merged := &nodev1.RepairPage{}
 	if len(pages) == 0 {
@@ -70,7 +71,16 @@ func MergePages(pages []*nodev1.RepairPage, position []byte) *nodev1.RepairPage 
 	return merged
 }
 
-// selectRecord returns the record of a page that is certain of key, or the one on which all agree.
+// isUnreadable reports whether a replica has a record of the entry's key, but cannot read it.
+func isUnreadable(entry *nodev1.RepairPage_Entry) bool {
+	if len(entry.GetRecord()) == 0 {
+		return false
+	}
+	_, err := keyspace.DecodeRecord(entry.Record)
+	return err != nil
+}
+
+// selectRecord returns the record of a page that is certain of key, or the one on which all agree. An unreadable one agrees with none.
 func selectRecord(pages []*nodev1.RepairPage, key []byte) (record []byte, isDecided bool) {
 	isDecided = true
 	for pageIndex, page := range pages {
@@ -82,7 +92,7 @@ func selectRecord(pages []*nodev1.RepairPage, key []byte) (record []byte, isDeci
 		if found && !entry.MayBeOutdated || !found && len(listGapsAt(page, key)) == 0 {
 			return entry.GetRecord(), true
 		}
-		record, isDecided = entry.GetRecord(), isDecided && (pageIndex == 0 || bytes.Equal(record, entry.GetRecord()))
+		record, isDecided = entry.GetRecord(), isDecided && !isUnreadable(entry) && (pageIndex == 0 || bytes.Equal(record, entry.GetRecord()))
 	}
 	return record, isDecided
 }

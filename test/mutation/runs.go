@@ -22,6 +22,21 @@ var runMutations = []mutation{
 		tests:        nameEngineTests("TestDamagedRun_FailsOnlyItsOwnLookupsAndIsAGapOfTheRepair"),
 	},
 	{
+		name:         "unreadable_value_is_a_deletion",
+		replacements: []replacement{{"internal/storage/engine/repair_page.go", "key, value = tables.key, tables.value", "key, value = tables.key, tables.getRecord()"}},
+		tests:        nameEngineTests("TestDamage_LeavesEachKeyRightOrFailing"),
+	},
+	{
+		name:         "unreadable_values_agree",
+		replacements: []replacement{{"internal/snapshot/pages.go", "!isUnreadable(entry) &&", ""}},
+		tests:        nameEngineTests("TestDamage_LeavesEachKeyRightOrFailing"),
+	},
+	{
+		name:         "summary_shares_a_block_with_records",
+		replacements: []replacement{{"internal/storage/engine/run_writer.go", "make([]byte, w.tables.engine.tuning.BlockSize)", "[]byte{0}"}},
+		tests:        nameEngineTests("TestDamagedRun_RefusesNoNewKeyAfterARestartAndExpires"),
+	},
+	{
 		name:         "compaction_joins_runs",
 		replacements: []replacement{{"internal/storage/engine/tuning.go", "end = getRunEnd(key)", "end = nil"}},
 		tests:        nameEngineTests("TestRuns_SurviveACompaction"),

@@ -17,7 +17,7 @@ const maxBucketCount = 32 * 64
 // expiryHistogram estimates how many of a shard's stored bytes have expired or are deleted.
 // It is stored in the state key, so it survives restarts without a scan. It
 // overestimates when a record with a TTL is overwritten, which costs a rewrite
-// but never correctness.
+// but never correctness. No stored record outlasts the last bucket of its clock.
 type expiryHistogram struct {
 	expiredBytes uint64
 	// Data records expire by deadline time, and idempotency records by retention time, which stands still during an outage.
@@ -96,6 +96,18 @@ func (h *expiryHistogram) cloneAt(shardTime *shardtime.Time) *expiryHistogram {
 func (h *expiryHistogram) getLastExpiry() (lastExpiry uint64) {
 	for expiresAt := range h.mergeBuckets() {
 		lastExpiry = max(lastExpiry, expiresAt|1)
+	}
+	return lastExpiry
+}
+
+// getLastExpiryOfKind returns a time, in the clock of kind, by which its stored records with an expiry have expired.
+func (h *expiryHistogram) getLastExpiryOfKind(kind keyspace.Kind) (lastExpiry uint64) {
+	buckets := h.deadlines
+	if kind.UsesRetentionTime() {
+		buckets = h.retentions
+	}
+	for expiresAt := range buckets {
+		lastExpiry = max(lastExpiry, expiresAt)
 	}
 	return lastExpiry
 }

@@ -7,11 +7,6 @@ import (
 	"maps"
 	"strconv"
 
-	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
-
-	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/wire"
 )
 
@@ -19,7 +14,7 @@ import (
 // only grows, until an installation ends it.
 //
 // Invariant: a record in a lost range is its key's newest version. Any other key in it is
-// unknown, unless the Bloom filter of the range's table excludes it.
+// unknown, unless the filter of the range's table or run excludes it.
 
 const (
 	// lostRangesTag starts no protobuf message, so a release without lost ranges reports corruption.
@@ -84,30 +79,4 @@ func cutLostRanges(data []byte) (ranges []keyRange, rest []byte, err error) {
 
 func (e *Engine) getSalvagePath(shardID uint32) string {
 	return e.fs.PathJoin(e.options.Directory, salvageDirectory, strconv.Itoa(int(shardID)))
-}
-
-// getFilterPath includes the bounds, so that a file that remains from an interrupted salvage matches no other range.
-func (e *Engine) getFilterPath(shardID uint32, index int, lost keyRange) string {
-	return e.fs.PathJoin(e.getSalvagePath(shardID), fmt.Sprintf("%d-%016x.filter", index, xxhash.Sum64(appendLostRanges(nil, []keyRange{lost}))))
-}
-
-// matchFilter returns false only if the table of filter lacks key.
-func matchFilter(filter, key []byte) bool {
-	return len(filter) == 0 || bloom.FilterPolicy(filterBitsPerKey).MayContain(pebble.TableFilter, filter, key)
-}
-
-// matchLostFilters reports whether a lost range may have had a record of key.
-func (p *pinnedIterator) matchLostFilters(key []byte) bool {
-	e := p.engine
-	for shardID, ranges := range p.lostRanges {
-		for index, lost := range ranges {
-			if !lost.containsKey(key) {
-				continue
-			}
-			if filter, err := disk.ReadFile(e.options.FS, e.getFilterPath(shardID, index, lost), formatVersion); err != nil || matchFilter(filter, key) {
-				return true
-			}
-		}
-	}
-	return false
 }

@@ -53,6 +53,10 @@ func (e *Engine) ReadRepairPage(ctx context.Context, span keyspace.Span, maxSize
 	}
 	indexRanges := e.readFlushedIndexRanges(span, slices.Concat(levels...))
 	for _, unreadable := range merger.listUnreadableRanges() {
+		// A run of values hides no change: each of its records counts only with a stub, which is an entry or in another gap.
+		if unreadable.isInValueRun {
+			continue
+		}
 		indexes, isFlush := indexRanges[unreadable.fileName]
 		if !isFlush {
 			indexes.last = math.MaxUint64
@@ -74,7 +78,7 @@ func DropExpiredRecords(page *nodev1.RepairPage, state *nodev1.AppliedState) {
 	}
 }
 
-// pinTableFiles lists the tables of span, and returns an iterator that keeps their files from deletion and reuse.
+// pinTableFiles lists the tables of span, and returns an iterator that keeps their files from deletion.
 func (e *Engine) pinTableFiles(span keyspace.Span) ([][]pebble.SSTableInfo, *pebble.Iterator, error) {
 	// The only error is for a live table that Pebble has no file for.
 	before, _ := e.db.SSTables(pebble.WithKeyRangeFilter(span.StateKey, span.End))
@@ -103,14 +107,16 @@ func addPageEntries(page *nodev1.RepairPage, view *View, tables *salvageMerger, 
 		key, value := ascending.findNextEntry(cursors)
 		isInTables := tables.key != nil && (key == nil || bytes.Compare(tables.key, key) < 0)
 		if isInTables {
-			key, value = tables.key, tables.getRecord()
+			key, value = tables.key, tables.value
 		} else if key == nil {
 			page.IsLast = true
 			return nil
 		}
 		entry := &nodev1.RepairPage_Entry{Key: bytes.Clone(key), MayBeOutdated: isInTables && tables.isHidden}
 		if _, isLive := getExpiry(key, value, &shardTime); isLive {
-			entry.Record = bytes.Clone(value)
+			// A stub stands for an unreadable record, which no merge takes or counts as agreement.
+			_, isStub := decodeStub(value)
+			entry.Record, entry.MayBeOutdated = bytes.Clone(value), entry.MayBeOutdated || isStub
 		}
 		page.Entries, size = append(page.Entries, entry), size+entry.SizeVT()
 		if ascending.advanceCursors(cursors, entry.Key); bytes.Equal(tables.key, entry.Key) {

@@ -41,6 +41,8 @@ type run struct {
 	summary atomic.Pointer[runSummary]
 	// filter is nil while it is not in memory.
 	filter atomic.Pointer[runFilter]
+	// trailerDamage is nil, or the error of a read of the summary or the filter, which is not repeated.
+	trailerDamage atomic.Pointer[error]
 }
 
 const (
@@ -50,7 +52,7 @@ const (
 	runIDOffset   = keyspace.PrefixSize + 1
 	runPrefixSize = runIDOffset + 8
 
-	// A run ends with entries that sort above every engine key: its summary, and the parts of its filter.
+	// A run ends with entries that sort above every engine key: padding that ends the block of its last record, its summary, and the parts of its filter.
 	trailerPrefix = "\xff\xff\xff"
 	summaryKey    = trailerPrefix + "\x00"
 	filterPrefix  = trailerPrefix + "\x01"
@@ -71,7 +73,9 @@ func (e *Engine) newRun(span keyspace.Span, kind keyspace.Kind) *run {
 	return &run{prefix: binary.BigEndian.AppendUint64(append(getRunsStart(span), byte(kind)), e.lastRunID.Add(1))}
 }
 
-func (r *run) getKind() keyspace.Kind { return keyspace.Kind(r.prefix[keyspace.PrefixSize]) }
+func (r *run) getKind() keyspace.Kind { return getRunKind(r.prefix) }
+
+func getRunKind(prefix []byte) keyspace.Kind { return keyspace.Kind(prefix[keyspace.PrefixSize]) }
 
 func (r *run) makeKey(suffix string) []byte { return append(slices.Clip(r.prefix), suffix...) }
 

@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
@@ -35,12 +36,13 @@ func hashRunKey(key []byte) uint64 { return xxhash.Sum64(key) }
 // mayContain returns false only if the run lacks key.
 func (r *run) mayContain(key []byte, hash uint64) bool {
 	filter := r.filter.Load()
-	if filter == nil {
-		return true
-	}
-	later := filter.parts[1:]
-	index := sort.Search(len(later), func(index int) bool { return bytes.Compare(later[index].firstKey, key) > 0 })
-	return filter.parts[index].hashes.Contains(hash)
+	return filter == nil || filter.parts[filter.findPart(key)].hashes.Contains(hash)
+}
+
+// findPart returns the index of the only part that can have key.
+func (f *runFilter) findPart(key []byte) int {
+	later := f.parts[1:]
+	return sort.Search(len(later), func(index int) bool { return bytes.Compare(later[index].firstKey, key) > 0 })
 }
 
 // filterBuilder takes ascending keys.
@@ -94,16 +96,20 @@ func (b *filterBuilder) writeParts(owner *run, tables *tableWriter) error {
 func (f *runFilter) addPart(firstKey []byte, wide *xorfilter.BinaryFuse[uint16], isNarrow bool) {
 	part, size := filterPart{firstKey: firstKey, hashes: wide}, uint64(2*len(wide.Fingerprints))
 	if isNarrow {
-		narrow := &xorfilter.BinaryFuse[uint8]{
-			Seed: wide.Seed, SegmentLength: wide.SegmentLength, SegmentLengthMask: wide.SegmentLengthMask,
-			SegmentCount: wide.SegmentCount, SegmentCountLength: wide.SegmentCountLength, Fingerprints: make([]uint8, len(wide.Fingerprints)),
-		}
-		for index, fingerprint := range wide.Fingerprints {
-			narrow.Fingerprints[index] = uint8(fingerprint)
-		}
-		part.hashes, size = narrow, size/2
+		part.hashes, size = makeNarrowFilter(wide), size/2
 	}
 	f.parts, f.size = append(f.parts, part), f.size+size
+}
+
+func makeNarrowFilter(wide *xorfilter.BinaryFuse[uint16]) *xorfilter.BinaryFuse[uint8] {
+	narrow := &xorfilter.BinaryFuse[uint8]{
+		Seed: wide.Seed, SegmentLength: wide.SegmentLength, SegmentLengthMask: wide.SegmentLengthMask,
+		SegmentCount: wide.SegmentCount, SegmentCountLength: wide.SegmentCountLength, Fingerprints: make([]uint8, len(wide.Fingerprints)),
+	}
+	for index, fingerprint := range wide.Fingerprints {
+		narrow.Fingerprints[index] = uint8(fingerprint)
+	}
+	return narrow
 }
 
 func (f *runFilter) getSize() uint64 {
@@ -115,6 +121,9 @@ func (f *runFilter) getSize() uint64 {
 
 // readTrailer visits the entries of a run whose keys have prefix. It visits none if the run has been removed.
 func (e *Engine) readTrailer(owner *run, prefix string, visit func(keySuffix, value []byte) error) error {
+	if damage := owner.trailerDamage.Load(); damage != nil {
+		return *damage
+	}
 	lower := owner.makeKey(prefix)
 	upper := bytes.Clone(lower)
 	upper[len(upper)-1]++
@@ -128,31 +137,35 @@ func (e *Engine) readTrailer(owner *run, prefix string, visit func(keySuffix, va
 			err = visit(pinned.iterator.Key()[len(lower):], value)
 		}
 	}
-	return cmp.Or(pinned.Close(), e.checkError(err))
+	if err = cmp.Or(pinned.Close(), e.checkError(err)); errors.Is(err, ErrDamaged) {
+		owner.trailerDamage.Store(&err)
+	}
+	return err
 }
 
-// loadSummaries skips a damaged shard, because each attempt would read the damaged block again.
-func (e *Engine) loadSummaries(owner *shard) error {
+// loadSummaries returns the first error that is not damage.
+func (e *Engine) loadSummaries(owner *shard) (firstError error) {
 	for _, member := range e.getRunSet(owner).listRuns() {
-		if member.summary.Load() != nil || e.hasDamagedTable(owner) {
+		if member.summary.Load() != nil || member.trailerDamage.Load() != nil {
 			continue
 		}
 		err := e.readTrailer(member, summaryKey, func(_, value []byte) error {
 			summary, err := decodeRunSummary(value)
 			if err == nil {
 				member.summary.Store(summary)
-				e.addRunCandidate(owner)
 			}
 			return err
 		})
-		if err != nil {
-			return err
+		if member.summary.Load() != nil || member.trailerDamage.Load() != nil {
+			e.addRunCandidate(owner)
 		}
+		firstError = cmp.Or(firstError, e.ignoreDamage(err))
 	}
-	return nil
+	return firstError
 }
 
-func (e *Engine) loadFilter(owner *run, isNarrow bool) error {
+// readFilter returns nil if the run has been removed.
+func (e *Engine) readFilter(owner *run, isNarrow bool) (*runFilter, error) {
 	filter := &runFilter{}
 	err := e.readTrailer(owner, filterPrefix, func(firstKey, value []byte) error {
 		wide, err := xorfilter.LoadBinaryFuse[uint16](bytes.NewReader(value))
@@ -161,15 +174,14 @@ func (e *Engine) loadFilter(owner *run, isNarrow bool) error {
 		}
 		return err
 	})
-	if err == nil && len(filter.parts) > 0 {
-		owner.filter.Store(filter)
+	if err != nil || len(filter.parts) == 0 {
+		return nil, err
 	}
-	return err
+	return filter, nil
 }
 
 // filterPlan is the memory that one run's filter gets: none, half of wideSize, or all of it.
 type filterPlan struct {
-	owner          *shard
 	run            *run
 	wideSize, size uint64
 }
@@ -199,10 +211,10 @@ func (e *Engine) fitFilters() (err error) {
 	var plans []filterPlan
 	var wideSize, size uint64
 	for _, owner := range e.listShards() {
-		err = cmp.Or(err, e.ignoreDamage(e.loadSummaries(owner)))
+		err = cmp.Or(err, e.loadSummaries(owner))
 		for _, member := range e.getRunSet(owner).listRuns() {
 			if summary := member.summary.Load(); summary != nil {
-				plans, wideSize = append(plans, filterPlan{owner: owner, run: member, wideSize: summary.filterSize}), wideSize+summary.filterSize
+				plans, wideSize = append(plans, filterPlan{run: member, wideSize: summary.filterSize}), wideSize+summary.filterSize
 			}
 		}
 	}
@@ -227,10 +239,10 @@ func (e *Engine) fitFilters() (err error) {
 	return err
 }
 
-// applyFilterPlan skips a damaged shard, as loadSummaries does.
 func (e *Engine) applyFilterPlan(plan filterPlan) error {
-	if e.hasDamagedTable(plan.owner) {
-		return nil
+	filter, err := e.readFilter(plan.run, plan.size < plan.wideSize)
+	if filter != nil {
+		plan.run.filter.Store(filter)
 	}
-	return e.ignoreDamage(e.loadFilter(plan.run, plan.size < plan.wideSize))
+	return e.ignoreDamage(err)
 }

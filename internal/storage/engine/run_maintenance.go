@@ -159,8 +159,19 @@ func (e *Engine) captureRuns(ctx context.Context, owner *shard) (runSet, *shardt
 		return runSet{}, nil, err
 	}
 	defer owner.unlock()
+	e.replaceDamagedSummaries(owner)
 	err := e.searchMainResults(owner)
 	return e.getRunSet(owner), owner.flushedTime.Load(), err
+}
+
+// replaceDamagedSummaries lets each run of a locked shard whose summary is unreadable expire with the last stored record of its kind.
+func (e *Engine) replaceDamagedSummaries(owner *shard) {
+	for _, member := range e.getRunSet(owner).listRuns() {
+		if owner.histogram != nil && member.summary.Load() == nil && member.trailerDamage.Load() != nil {
+			lastExpiry := owner.histogram.getLastExpiryOfKind(member.getKind())
+			member.summary.Store(&runSummary{earlyExpiry: lastExpiry, medianExpiry: lastExpiry, lastExpiry: lastExpiry})
+		}
+	}
 }
 
 // searchMainResults sets lacksMainResults of a locked shard with runs of idempotency records, if that has become true.

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"container/heap"
 	"slices"
 
@@ -10,16 +11,14 @@ import (
 	"github.com/dorellpay/onelog/internal/keyspace"
 )
 
-// findRunEntry returns a copy of the newest value of key among runs, or nil.
+// findRunEntry returns a copy of the newest value of an idempotency key among runs, or nil.
 func (p *pinnedIterator) findRunEntry(runs []*run, key []byte) (newest []byte, err error) {
 	hash := hashRunKey(key)
 	for _, candidate := range runs {
 		if !candidate.mayContain(key, hash) {
 			continue
 		}
-		if candidate.getKind() == keyspace.KindIdempotency {
-			p.engine.resultReadCount.Add(1)
-		}
+		p.engine.resultReadCount.Add(1)
 		value, err := p.seekValue(slices.Concat(candidate.prefix, key))
 		if err != nil {
 			return nil, err
@@ -46,8 +45,20 @@ func (p *pinnedIterator) resolveStub(owner *shard, key, value []byte) ([]byte, e
 	if !isStub {
 		return value, nil
 	}
-	entry, err := p.findRunEntry(p.runSets.getRunSet(owner).values, key)
-	return found.resolveEntry(entry), err
+	hash := hashRunKey(key)
+	// The tag identifies the entry, so the damage of another run does not matter.
+	var firstError error
+	for _, candidate := range slices.Backward(p.runSets.getRunSet(owner).values) {
+		if !candidate.mayContain(key, hash) {
+			continue
+		}
+		entry, err := p.seekValue(slices.Concat(candidate.prefix, key))
+		if record := found.resolveEntry(entry); record != nil && err == nil {
+			return record, nil
+		}
+		firstError = cmp.Or(firstError, err)
+	}
+	return nil, firstError
 }
 
 // mayIncludeRuns reports whether [lower, upper) can have idempotency records, or the keys of runs themselves.
@@ -139,7 +150,7 @@ func (m *runMerger) mayHideKey(key []byte) bool {
 			return false
 		}
 		prefix := cursor.span.End[:runPrefixSize]
-		return keyspace.Kind(prefix[keyspace.PrefixSize]) == keyspace.GetKind(key) && cursor.mayHideKey(slices.Concat(prefix, key))
+		return getRunKind(prefix) == keyspace.GetKind(key) && cursor.mayHideKey(slices.Concat(prefix, key))
 	})
 }
 

@@ -364,11 +364,12 @@ func TestDamagedRun_FailsOnlyItsOwnLookupsAndIsAGapOfTheRepair(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, page.Entries, len(f.model.records))
 		for _, entry := range page.Entries {
-			if entry.MayBeOutdated {
+			if entry.MayBeOutdated && keyspace.GetKind(entry.Key) == keyspace.KindData {
+				_, isStub := decodeStub(entry.Record)
+				require.True(t, isStub, "key %q has an unreadable value, expected its stub", entry.Key)
+			} else if entry.MayBeOutdated {
 				require.True(t, slices.ContainsFunc(page.Gaps, func(gap *nodev1.RepairPage_Gap) bool {
-					// The run of the values has been rewritten since its flush.
-					hasIndexes := gap.FirstIndex == 2 && gap.LastIndex == 2 || keyspace.GetKind(entry.Key) == keyspace.KindData && gap.LastIndex >= 2
-					return keyRange{gap.FirstKey, gap.LastKey}.containsKey(entry.Key) && hasIndexes
+					return keyRange{gap.FirstKey, gap.LastKey}.containsKey(entry.Key) && gap.FirstIndex == 2 && gap.LastIndex == 2
 				}), "key %q is in none of the gaps %v", entry.Key, page.Gaps)
 			} else {
 				require.NotContains(t, failedKeys, string(entry.Key))

@@ -108,6 +108,10 @@ func (w *runWriter) finishRun(startTime uint64) ([]*run, error) {
 	summary := w.summary
 	summary.size, summary.startTime, summary.filterSize = w.expiries.size, startTime, filter.size
 	summary.earlyExpiry, summary.medianExpiry = w.expiries.getQuantile(16), w.expiries.getQuantile(2)
+	// The summary and the filter confine the damage of a block of records, so they must not share one. The zeros compress to a few bytes.
+	if err := w.tables.addEntry(w.run.makeKey(trailerPrefix), make([]byte, w.tables.engine.tuning.BlockSize)); err != nil {
+		return nil, err
+	}
 	if err := w.tables.addEntry(w.run.makeKey(summaryKey), summary.encodeFields()); err != nil {
 		return nil, err
 	}

@@ -17,8 +17,10 @@ import (
 type unreadableRange struct {
 	keyRange
 	fileName string
-	// filter is the table's Bloom filter, or nil if that is unreadable too.
+	// filter is an argument of matchFilter.
 	filter []byte
+	// isInValueRun is set for a run of keyspace.KindData.
+	isInValueRun bool
 }
 
 // damagePolicy tells what a salvageCursor does at a damaged block.
@@ -125,7 +127,7 @@ func (c *salvageCursor) setEntry(key []byte, readValue func([]byte) ([]byte, boo
 }
 
 // skipDamage passes the block at which readEntry has failed. Without the table's index, that is the rest of the table.
-func (c *salvageCursor) skipDamage(cause error) error {
+func (c *salvageCursor) skipDamage(cause error) (err error) {
 	c.closeIterator()
 	table := c.tables[0]
 	skipped := unreadableRange{keyRange: keyRange{bytes.Clone(c.unreadKey), table.Largest.UserKey}, fileName: getFileName(table)}
@@ -134,7 +136,7 @@ func (c *salvageCursor) skipDamage(cause error) error {
 		if err != nil {
 			return err
 		}
-		if skipped.filter = filter; end != nil && bytes.Compare(end, skipped.last) < 0 {
+		if skipped.filter = append([]byte{bloomFilterTag}, filter...); end != nil && bytes.Compare(end, skipped.last) < 0 {
 			skipped.last = end
 		}
 	}
@@ -149,7 +151,14 @@ func (c *salvageCursor) skipDamage(cause error) error {
 	} else {
 		c.unreadable = append(c.unreadable, skipped)
 	}
-	return nil
+	if !isRunKey(skipped.first) {
+		return nil
+	}
+	// A compaction gives the table of a run a Bloom filter, but not of engine keys.
+	last := &c.unreadable[len(c.unreadable)-1]
+	last.isInValueRun = getRunKind(last.first) == keyspace.KindData
+	last.filter, err = c.engine.encodeRunFilter(last.keyRange)
+	return err
 }
 
 // padKey makes a shortened key of an index an engine key. No record lies between the two.
@@ -181,7 +190,12 @@ func (c *salvageCursor) describeDamage(cause error) (end, filter []byte, err err
 // mayHideKey reports whether a damaged block may have key, which is below the cursor's.
 func (c *salvageCursor) mayHideKey(key []byte) bool {
 	index, _ := slices.BinarySearchFunc(c.unreadable, key, func(r unreadableRange, key []byte) int { return bytes.Compare(r.last, key) })
-	return index < len(c.unreadable) && c.unreadable[index].containsKey(key) && matchFilter(c.unreadable[index].filter, key)
+	if index == len(c.unreadable) || !c.unreadable[index].containsKey(key) {
+		return false
+	} else if isRunKey(key) {
+		key = key[runPrefixSize:]
+	}
+	return matchFilter(c.unreadable[index].filter, key)
 }
 
 // closeIterator ignores the error, which the failed read has returned.

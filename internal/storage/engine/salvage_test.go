@@ -101,7 +101,7 @@ func TestSalvage_KeepsEveryRecordOutsideTheDamagedBlocks(t *testing.T) {
 		// Without its filter, a range refuses every key that has no record.
 		refusedNumbers = d.listRefusedNumbers()
 		for _, file := range d.device.ListFiles() {
-			if strings.HasSuffix(file.Path, ".filter") {
+			if strings.HasSuffix(file.Path, ".key-filter") {
 				require.NoError(t, d.device.FlipBit(file.Path, 8*file.Size/2))
 			}
 		}
