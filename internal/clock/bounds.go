@@ -33,7 +33,7 @@ type Readings struct {
 	Offset int64
 	// Latest is the latest clock to which a majority of this node's peers can step its steady clock.
 	Latest int64
-	// AwaitsAcceptance is set while cluster time continues from a StoredTime, until most wall clocks agree with it.
+	// AwaitsAcceptance is set while cluster time has no confirmation, as when it continues from a StoredTime.
 	AwaitsAcceptance bool
 
 	steady, awaitedWall int64

@@ -73,15 +73,15 @@ type Cluster struct {
 	excessLeadCount int
 	// The maps have fields of each node's last Report.
 	reportedOffsets, reportedLatest, reportedWalls map[uint32]int64
-	// isConfirmed is set once most wall clocks have agreed with cluster time since the last start of all nodes.
-	isConfirmed bool
-	stored      storedTimeState
-	store       SteadyStore
+	confirmation                                   confirmation
+	stored                                         storedTimeState
+	store                                          SteadyStore
 }
 
 // NewCluster returns a Cluster that has no time yet.
 func NewCluster() *Cluster {
 	c := &Cluster{reportedOffsets: map[uint32]int64{}, reportedLatest: map[uint32]int64{}, reportedWalls: map[uint32]int64{}}
+	c.confirmation.reportedOffsets = map[uint32]int64{}
 	c.steadyOffset.Store(unknownOffset)
 	return c
 }
@@ -132,6 +132,7 @@ func (c *Cluster) AcceptWallClock(wallOffset int64) {
 		c.setSteadyOffset(wallOffset)
 	}
 	c.outvotedCount, c.excessLeadCount = 0, 0
+	c.confirmation.offset, c.confirmation.isConfirmed = &wallOffset, true
 }
 
 // UpdateOffsets runs every updateIntervalMs.
@@ -168,9 +169,9 @@ func (c *Cluster) UpdateOffsets(samples Samples) {
 }
 
 func (c *Cluster) buildReadings(median, steady int64, samples Samples) *Readings {
-	awaitedWall := c.confirmClusterTime(median, samples)
+	awaitedWall, isConfirmed := c.confirmClusterTime(median, samples)
 	readings := &Readings{
-		Offset: median, Latest: samples.findLatestClock(median, steady), AwaitsAcceptance: !c.isConfirmed,
+		Offset: median, Latest: samples.findLatestClock(median, steady), AwaitsAcceptance: !isConfirmed,
 		steady: steady, reference: steady, awaitedWall: awaitedWall, peers: samples.Readings,
 	}
 	if IsAgreement(steady, samples.Wall) {

@@ -13,9 +13,10 @@ type Report struct {
 
 	// The remaining fields count only with HasClusterTime.
 	HasClusterTime bool
-	// Offset, Latest and AwaitsAcceptance are those of the node's Readings. A Latest of math.MinInt64 has no effect.
-	Offset, Latest   int64
-	AwaitsAcceptance bool
+	// Offset and Latest are those of the node's Readings. A Latest of math.MinInt64 has no effect.
+	Offset, Latest int64
+	// IsConfirmed is set if the node has a confirmation of Offset.
+	IsConfirmed bool
 }
 
 // RecordReport notes the clocks of a node, which need not be a peer.
@@ -23,30 +24,66 @@ func (c *Cluster) RecordReport(nodeID uint32, report Report) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.reportedWalls[nodeID] = report.Wall
+	delete(c.confirmation.reportedOffsets, nodeID)
 	if report.Stored != nil {
 		c.stored.mergeReport(*report.Stored)
 	}
 	if report.HasClusterTime {
 		c.reportedOffsets[nodeID], c.reportedLatest[nodeID] = report.Offset, report.Latest
-		c.isConfirmed = c.isConfirmed || !report.AwaitsAcceptance
+		if report.IsConfirmed {
+			c.confirmation.reportedOffsets[nodeID] = report.Offset
+		}
 	}
 }
 
-// confirmClusterTime sets isConfirmed if most wall clocks agree with cluster time. One does not suffice: a machine without
-// a hardware clock boots with the time of its stop, which is the stored time. Otherwise it returns the wall clock that
-// AcceptWallClock may step to: the upper median, or the node's own if that is later.
-func (c *Cluster) confirmClusterTime(offset int64, samples Samples) (awaitedWall int64) {
-	if c.isConfirmed {
-		return offset
+// SetNodeIDs takes all nodes of the cluster, and forgets the wall clocks of others.
+func (c *Cluster) SetNodeIDs(nodeIDs []uint32) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.confirmation.nodeCount = len(nodeIDs)
+	maps.DeleteFunc(c.reportedWalls, func(nodeID uint32, _ int64) bool { return !slices.Contains(nodeIDs, nodeID) })
+}
+
+// confirmation tells whether cluster time is known to have been the real time. Until then AcceptWallClock may
+// advance it by a whole outage, so TTLs start at the wall clocks.
+//
+// Invariants:
+//   - A confirmation is of one time. It counts only while cluster time agrees with that, so a step withdraws it, and needs later reports.
+//   - It originates from AcceptWallClock, or from the wall clocks of a majority of all nodes, running or not.
+//     Fewer do not suffice: a machine without a hardware clock boots with the time of its stop, which is the stored time.
+type confirmation struct {
+	// offset is the last cluster time, or nil before the first.
+	offset      *int64
+	isConfirmed bool
+	// reportedOffsets has the time of each node whose last Report was confirmed.
+	reportedOffsets map[uint32]int64
+	nodeCount       int
+}
+
+// confirmClusterTime reports whether offset is confirmed. Otherwise it returns the wall clock that AcceptWallClock may step to:
+// the upper median if the missing ones are as late as the latest, or the node's own if that is later.
+func (c *Cluster) confirmClusterTime(offset int64, samples Samples) (awaitedWall int64, isConfirmed bool) {
+	state, agrees := &c.confirmation, func(other int64) bool { return IsAgreement(other, offset) }
+	if state.offset != nil && !agrees(*state.offset) {
+		// A report can date from when this time was the real one.
+		maps.DeleteFunc(c.reportedWalls, func(_ uint32, wall int64) bool { return agrees(wall) })
+		clear(state.reportedOffsets)
+		state.isConfirmed = false
 	}
-	walls, agreeingCount := append(slices.Collect(maps.Values(c.reportedWalls)), samples.Wall), 0
+	if state.offset = &offset; state.isConfirmed {
+		return offset, true
+	}
+	walls := append(slices.Collect(maps.Values(c.reportedWalls)), samples.Wall)
+	nodeCount, agreeingCount := max(state.nodeCount, len(walls), 1+len(samples.PeerSteady)+len(samples.PeerWall)), 0
 	for _, wall := range walls {
-		if IsAgreement(wall, offset) {
+		if agrees(wall) {
 			agreeingCount++
 		}
 	}
-	// A connected peer that has not reported yet counts as one that disagrees.
-	c.isConfirmed = 2*agreeingCount > max(len(walls), 1+len(samples.PeerSteady)+len(samples.PeerWall))
+	if 2*agreeingCount > nodeCount || slices.ContainsFunc(slices.Collect(maps.Values(state.reportedOffsets)), agrees) {
+		state.isConfirmed = true
+		return offset, true
+	}
 	slices.Sort(walls)
-	return max(walls[len(walls)/2], samples.Wall)
+	return max(walls[min(nodeCount/2, len(walls)-1)], samples.Wall), false
 }

@@ -58,10 +58,11 @@ func TestAwaitsAcceptance_EndsOnceAnotherNodeConfirmsClusterTime(t *testing.T) {
 		report   Report
 		expected bool
 	}{
-		"it waits too":            {Report{Wall: hourMs, HasClusterTime: true, AwaitsAcceptance: true}, true},
-		"it has no cluster time":  {Report{Wall: hourMs}, true},
-		"only its clock agrees":   {Report{}, true},
-		"it ignores a wall clock": {Report{Wall: hourMs, HasClusterTime: true}, false},
+		"it has no confirmation":   {Report{Wall: hourMs, HasClusterTime: true}, true},
+		"it confirms another time": {Report{Wall: hourMs, HasClusterTime: true, Offset: hourMs, IsConfirmed: true}, true},
+		"it has no cluster time":   {Report{Wall: hourMs}, true},
+		"only its clock agrees":    {Report{}, true},
+		"it ignores a wall clock":  {Report{Wall: hourMs, HasClusterTime: true, IsConfirmed: true}, false},
 	} {
 		c := NewCluster()
 		c.RecordReport(2, test.report)
@@ -84,6 +85,41 @@ func TestAwaitsAcceptance_OutlastsAMinorityOfAgreeingWallClocks(t *testing.T) {
 	require.Greater(t, c.GetReadings().GetBounds(1, voters[:3]).TTLStart, int64(hourMs))
 
 	c.RecordReport(2, Report{})
+	c.UpdateOffsets(samples)
+	require.False(t, c.GetReadings().AwaitsAcceptance)
+}
+
+func TestAwaitsAcceptance_ReturnsAfterAStepUnlessThatIsAccepted(t *testing.T) {
+	c := NewCluster()
+	c.RecordReport(2, Report{})
+	startAllNodes(c, 0)
+	require.False(t, c.GetReadings().AwaitsAcceptance)
+
+	c.RecordReport(3, Report{Wall: -hourMs, HasClusterTime: true, Offset: -hourMs, IsConfirmed: true})
+	samples := Samples{PeerSteady: []int64{-hourMs, -hourMs}, NodeCount: 3, IsComplete: true}
+	for range outvotedUpdateCount + 1 {
+		c.UpdateOffsets(samples)
+	}
+	requireOffset(t, c, -hourMs)
+	require.True(t, c.GetReadings().AwaitsAcceptance)
+
+	// The reported wall clock is outdated.
+	c.AcceptWallClock(hourMs)
+	c.UpdateOffsets(Samples{Wall: hourMs, PeerSteady: []int64{hourMs, hourMs}, NodeCount: 3, IsComplete: true})
+	require.False(t, c.GetReadings().AwaitsAcceptance)
+}
+
+func TestAwaitsAcceptance_CountsTheNodesThatHaveNotStarted(t *testing.T) {
+	c := NewCluster()
+	c.SetNodeIDs([]uint32{1, 2, 3, 4, 5})
+	c.RecordReport(2, Report{})
+	c.RecordReport(3, Report{Wall: hourMs})
+	samples := Samples{PeerSteady: []int64{0, 0}, Readings: []Reading{{NodeID: 2}, {NodeID: 3}}, NodeCount: 3, IsComplete: true}
+	c.UpdateOffsets(samples)
+	require.True(t, c.GetReadings().AwaitsAcceptance)
+	require.Greater(t, c.GetReadings().GetBounds(1, voters[:3]).TTLStart, int64(hourMs))
+
+	c.SetNodeIDs([]uint32{1, 2, 3})
 	c.UpdateOffsets(samples)
 	require.False(t, c.GetReadings().AwaitsAcceptance)
 }

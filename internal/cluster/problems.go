@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/keyspace"
 )
 
@@ -52,7 +53,10 @@ func (s *Status) listProblems() []Problem {
 }
 
 func (s *Status) listClockProblems() []Problem {
-	waiting := slices.DeleteFunc(slices.Clone(s.Nodes), func(node NodeStatus) bool { return !node.AwaitsAcceptClock })
+	// A node whose wall clock agrees may only await the start of more nodes.
+	waiting := slices.DeleteFunc(slices.Clone(s.Nodes), func(node NodeStatus) bool {
+		return !node.AwaitsAcceptClock || clock.IsAgreement(node.WallClockAheadMs, 0)
+	})
 	if len(waiting) == 0 {
 		return nil
 	}

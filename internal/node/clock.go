@@ -60,6 +60,15 @@ func (s *store) requireTimeSources() {
 	})
 }
 
+// updateClockNodes tells the cluster clock whose wall clocks count.
+func (s *store) updateClockNodes() {
+	var nodeIDs []uint32
+	for _, descriptor := range s.node.LoadTopology().Nodes {
+		nodeIDs = append(nodeIDs, descriptor.Id)
+	}
+	s.transport.GetClusterClock().SetNodeIDs(nodeIDs)
+}
+
 // findShardPeers returns the set of ownID and the nodes that share a shard with it.
 func findShardPeers(topology *nodev1.Topology, ownID uint32) map[uint32]bool {
 	sharesShard := map[uint32]bool{ownID: true}
@@ -108,7 +117,7 @@ func (s *store) addClockStatus(status *nodev1.NodeStatus) {
 	}
 	if readings := clusterClock.GetReadings(); readings != nil {
 		status.ClusterTimeMs, status.LatestClockMs = uint64(max(now+readings.Offset, 0)), now+readings.Latest
-		status.AwaitsAcceptClock = readings.AwaitsAcceptance
+		status.AwaitsAcceptClock, status.IsClusterTimeConfirmed = readings.AwaitsAcceptance, !readings.AwaitsAcceptance
 	}
 }
 
@@ -122,7 +131,7 @@ func (s *store) recordReportedTime(nodeID uint32, status *nodev1.NodeStatus, req
 	}
 	report := clock.Report{
 		Wall: status.WallClockMs - now, HasClusterTime: status.ClusterTimeMs != 0, Offset: int64(status.ClusterTimeMs) - now,
-		Latest: math.MinInt64, AwaitsAcceptance: status.AwaitsAcceptClock,
+		Latest: math.MinInt64, IsConfirmed: status.IsClusterTimeConfirmed,
 	}
 	// This node's own readings are more recent.
 	if s.measuresOtherClocks(nodeID) {

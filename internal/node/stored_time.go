@@ -62,6 +62,7 @@ func (s *store) keepStoredTime() {
 	}
 	clusterClock := s.transport.GetClusterClock()
 	saveRequests := clusterClock.RequireSaves(loaded)
+	s.updateClockNodes()
 	s.startJob(func() {
 		warnings := rate.Sometimes{Interval: time.Minute}
 		for {
@@ -71,6 +72,7 @@ func (s *store) keepStoredTime() {
 			case <-saveRequests:
 			case <-time.After(storedTimeInterval):
 			}
+			s.updateClockNodes()
 			stored, isKnown := clusterClock.GetStoredTime()
 			if !isKnown {
 				continue

@@ -102,8 +102,13 @@ var timeMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestStoredTime_ShortensNoTTLBesideLateWallClocks")},
 	},
 	{
+		name:         "confirmation_outlasts_a_step",
+		replacements: []replacement{{"internal/clock/report.go", "state.isConfirmed = false", ""}},
+		tests:        []testName{{"internal/clock", "TestAwaitsAcceptance_ReturnsAfterAStepUnlessThatIsAccepted"}},
+	},
+	{
 		name:         "ttl_starts_at_late_wall_clock_of_leader",
-		replacements: []replacement{{"internal/clock/report.go", "max(walls[len(walls)/2], samples.Wall)", "samples.Wall"}},
+		replacements: []replacement{{"internal/clock/report.go", "max(walls[min(nodeCount/2, len(walls)-1)], samples.Wall)", "samples.Wall"}},
 		tests:        []testName{{"internal/clock", "TestAwaitsAcceptance_OutlastsAMinorityOfAgreeingWallClocks"}},
 	},
 	{

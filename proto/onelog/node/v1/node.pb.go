@@ -2390,6 +2390,8 @@ type NodeStatus struct {
 	StoredTimeGeneration uint64 `protobuf:"varint,21,opt,name=stored_time_generation,json=storedTimeGeneration,proto3" json:"stored_time_generation,omitempty"`
 	// Cluster time has continued from the stored time, and most wall clocks have yet to agree with it.
 	AwaitsAcceptClock bool `protobuf:"varint,22,opt,name=awaits_accept_clock,json=awaitsAcceptClock,proto3" json:"awaits_accept_clock,omitempty"`
+	// The opposite, while the node has cluster time. An earlier release may have taken a confirmation of another time, and never sets this.
+	IsClusterTimeConfirmed bool `protobuf:"varint,23,opt,name=is_cluster_time_confirmed,json=isClusterTimeConfirmed,proto3" json:"is_cluster_time_confirmed,omitempty"`
 	// Absent without an open store.
 	Load *Load `protobuf:"bytes,18,opt,name=load,proto3" json:"load,omitempty"`
 	// Why the node counts as slower than its peers, and therefore yields its leaderships.
@@ -2586,6 +2588,13 @@ func (x *NodeStatus) GetStoredTimeGeneration() uint64 {
 func (x *NodeStatus) GetAwaitsAcceptClock() bool {
 	if x != nil {
 		return x.AwaitsAcceptClock
+	}
+	return false
+}
+
+func (x *NodeStatus) GetIsClusterTimeConfirmed() bool {
+	if x != nil {
+		return x.IsClusterTimeConfirmed
 	}
 	return false
 }
@@ -4694,7 +4703,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x14oldest_intent_age_ms\x18f \x01(\x04R\x11oldestIntentAgeMs\x12<\n" +
 	"\x1boldest_intent_home_shard_id\x18g \x01(\rR\x17oldestIntentHomeShardId\x12*\n" +
 	"\x11oldest_intent_key\x18i \x01(\fR\x0foldestIntentKey\x12%\n" +
-	"\x0edecision_count\x18h \x01(\rR\rdecisionCountJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\xe0\v\n" +
+	"\x0edecision_count\x18h \x01(\rR\rdecisionCountJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\x9b\f\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -4720,7 +4729,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x0flatest_clock_ms\x18\x13 \x01(\x03R\rlatestClockMs\x12$\n" +
 	"\x0estored_time_ms\x18\x14 \x01(\x03R\fstoredTimeMs\x124\n" +
 	"\x16stored_time_generation\x18\x15 \x01(\x04R\x14storedTimeGeneration\x12.\n" +
-	"\x13awaits_accept_clock\x18\x16 \x01(\bR\x11awaitsAcceptClock\x12(\n" +
+	"\x13awaits_accept_clock\x18\x16 \x01(\bR\x11awaitsAcceptClock\x129\n" +
+	"\x19is_cluster_time_confirmed\x18\x17 \x01(\bR\x16isClusterTimeConfirmed\x12(\n" +
 	"\x04load\x18\x12 \x01(\v2\x14.onelog.node.v1.LoadR\x04load\x12\x1f\n" +
 	"\vslow_reason\x18\x1e \x01(\tR\n" +
 	"slowReason\x12\x1f\n" +

@@ -724,6 +724,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.StoredTimeMs = m.StoredTimeMs
 	r.StoredTimeGeneration = m.StoredTimeGeneration
 	r.AwaitsAcceptClock = m.AwaitsAcceptClock
+	r.IsClusterTimeConfirmed = m.IsClusterTimeConfirmed
 	r.Load = m.Load.CloneVT()
 	r.SlowReason = m.SlowReason
 	r.RecoveryId = m.RecoveryId
@@ -2554,6 +2555,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.AwaitsAcceptClock != that.AwaitsAcceptClock {
+		return false
+	}
+	if this.IsClusterTimeConfirmed != that.IsClusterTimeConfirmed {
 		return false
 	}
 	if this.SlowReason != that.SlowReason {
@@ -5458,6 +5462,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.IsClusterTimeConfirmed {
+		i--
+		if m.IsClusterTimeConfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.AwaitsAcceptClock {
 		i--
 		if m.AwaitsAcceptClock {
@@ -8127,6 +8143,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StoredTimeGeneration))
 	}
 	if m.AwaitsAcceptClock {
+		n += 3
+	}
+	if m.IsClusterTimeConfirmed {
 		n += 3
 	}
 	l = len(m.SlowReason)
@@ -14293,6 +14312,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AwaitsAcceptClock = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClusterTimeConfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClusterTimeConfirmed = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SlowReason", wireType)
@@ -23959,6 +23998,26 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.AwaitsAcceptClock = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsClusterTimeConfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsClusterTimeConfirmed = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SlowReason", wireType)

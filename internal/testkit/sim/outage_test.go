@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// tokenTTL outlasts the simulation, but not a long outage.
+const tokenTTL = 10 * time.Minute
+
+// outage stops all nodes but the survivors. The fields hold indexes of nodes.
+type outage struct {
+	duration     time.Duration
+	replicaCount int
+	// survivors keep running, and are unreachable until their turn in order.
+	survivors []int
+	// stoppedClocks boot with the time of their stop, and are corrected before accept-clock.
+	stoppedClocks []int
+	// order is that in which the nodes return. The first firstCount do so at once.
+	order      []int
+	firstCount int
+	// delay is added to the time between two returns.
+	delay time.Duration
+}
+
+// drawOutage leaves most wall clocks right, and is shorter than the workload's leases.
+func drawOutage(random *rand.Rand) outage {
+	shuffled, survivorCount := random.Perm(5), pickOne(random, 0, 1, 1, 2, 3)
+	return outage{
+		replicaCount: pickOne(random, 3, 5),
+		duration:     pickOne(random, time.Minute, 14*time.Minute, 16*time.Minute, 8*time.Hour),
+		survivors:    shuffled[:survivorCount], stoppedClocks: shuffled[5-random.IntN(3):], order: random.Perm(5), firstCount: 1 + random.IntN(4),
+	}
+}
+
+// runOutage writes records through each leader from the first majority on, and requires that accept-clock ends none.
+func (s *simulation) runOutage(o outage) {
+	s.logEvent("outage %+v", o)
+	var isolated []*simNode
+	for index, machine := range s.nodes {
+		if slices.Contains(o.survivors, index) {
+			isolated = append(isolated, machine)
+		} else {
+			machine.crashProcess(simdisk.PowerLoss)
+		}
+		if !slices.Contains(o.stoppedClocks, index) {
+			setClocks(o.duration, machine)
+		}
+	}
+	// A simulation is shorter than the outage, so the survivors' steady clocks step over it.
+	time.Sleep(2 * time.Second)
+	for _, machine := range isolated {
+		_, err := machine.getService().AcceptWallClock(s.ctx, &nodev1.Empty{})
+		require.NoError(s.t, err)
+	}
+	time.Sleep(2 * time.Second)
+
+	var keys [][]byte
+	for position, index := range o.order {
+		isolated = slices.DeleteFunc(isolated, func(machine *simNode) bool { return machine == s.nodes[index] })
+		if s.healNetwork(); len(isolated) > 0 {
+			s.isolateNodes(isolated...)
+		}
+		if s.nodes[index].startProcess(); position+1 < o.firstCount {
+			continue
+		}
+		time.Sleep(8*time.Second + o.delay)
+		if !slices.ContainsFunc(o.order[:position+1], func(index int) bool { return !slices.Contains(o.stoppedClocks, index) }) {
+			continue // No running node knows the time.
+		}
+		for _, shard := range s.listDataShards() {
+			put := newPut(s.getKey(shard, fmt.Sprint("token-", position)), "token")
+			put.Operations[0].TtlMs = uint64(tokenTTL.Milliseconds())
+			if s.sendThroughClient(put, time.Second).Error == nil {
+				keys = append(keys, put.Operations[0].Key)
+			}
+		}
+	}
+	s.waitUntilHealthy()
+	for _, machine := range s.nodes {
+		if findReplica(machine.requireStatus(), testedShard) == nil {
+			continue
+		}
+		s.waitUntil(recoveryTimeout, "the leadership of "+machine.host, func() error {
+			if leader := s.monitor.findLatestLeader(testedShard); leader == nil {
+				return errors.New("no node leads")
+			} else if leader != machine {
+				return errors.Join(errors.New("another node leads"), leader.transferLeadership(testedShard, machine))
+			}
+			return nil
+		})
+		keys = append(keys, s.putToken(tokenTTL))
+	}
+	s.acceptClocks(o.duration)
+	s.requireClusterTime(o.duration, false)
+	for _, key := range keys {
+		require.Equal(s.t, "token", s.readValue(key), "the record %s has ended early", key)
+	}
+}
+
+func TestOutage_OfAnyNodesInAnyOrderEndsNoRecordEarly(t *testing.T) {
+	outages := map[string]outage{
+		"late_survivor": {replicaCount: 5, duration: 16 * time.Minute, survivors: []int{4}, order: []int{0, 1, 2, 3, 4}, firstCount: 4},
+		// The first three are a copyset, which stops waiting for other clocks during the delay.
+		"first_clocks_stopped": {replicaCount: 3, duration: time.Hour, stoppedClocks: []int{1, 3}, order: []int{1, 3, 5, 0, 2, 4}, firstCount: 3, delay: 30 * time.Second},
+	}
+	for number := range uint64(4) {
+		outages[fmt.Sprint("random_", number)] = drawOutage(rand.New(rand.NewPCG(max(*seedFlag, 1), number)))
+	}
+	for name, o := range outages {
+		t.Run(name, func(t *testing.T) {
+			options := newOptions()
+			options.nodeCount, options.replicaCount, options.shardCount = len(o.order), o.replicaCount, 5
+			runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+				// The workload's model has no steps, so its short TTLs end first.
+				s.stopWorkload()
+				time.Sleep(4 * time.Second)
+				s.runOutage(o)
+			})
+		})
+	}
+}
