@@ -2396,6 +2396,8 @@ type NodeStatus struct {
 	Load *Load `protobuf:"bytes,18,opt,name=load,proto3" json:"load,omitempty"`
 	// Why the node counts as slower than its peers, and therefore yields its leaderships.
 	SlowReason string `protobuf:"bytes,30,opt,name=slow_reason,json=slowReason,proto3" json:"slow_reason,omitempty"`
+	// Why a purge of erased partitions is overdue.
+	PurgeProblem string `protobuf:"bytes,31,opt,name=purge_problem,json=purgeProblem,proto3" json:"purge_problem,omitempty"`
 	// The only recovery whose steps the store accepts. 0 after a start.
 	RecoveryId uint64 `protobuf:"varint,40,opt,name=recovery_id,json=recoveryId,proto3" json:"recovery_id,omitempty"`
 	// The table bytes of the store's largest shard.
@@ -2609,6 +2611,13 @@ func (x *NodeStatus) GetLoad() *Load {
 func (x *NodeStatus) GetSlowReason() string {
 	if x != nil {
 		return x.SlowReason
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetPurgeProblem() string {
+	if x != nil {
+		return x.PurgeProblem
 	}
 	return ""
 }
@@ -4703,7 +4712,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x14oldest_intent_age_ms\x18f \x01(\x04R\x11oldestIntentAgeMs\x12<\n" +
 	"\x1boldest_intent_home_shard_id\x18g \x01(\rR\x17oldestIntentHomeShardId\x12*\n" +
 	"\x11oldest_intent_key\x18i \x01(\fR\x0foldestIntentKey\x12%\n" +
-	"\x0edecision_count\x18h \x01(\rR\rdecisionCountJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\x9b\f\n" +
+	"\x0edecision_count\x18h \x01(\rR\rdecisionCountJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\xc0\f\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -4733,7 +4742,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x19is_cluster_time_confirmed\x18\x17 \x01(\bR\x16isClusterTimeConfirmed\x12(\n" +
 	"\x04load\x18\x12 \x01(\v2\x14.onelog.node.v1.LoadR\x04load\x12\x1f\n" +
 	"\vslow_reason\x18\x1e \x01(\tR\n" +
-	"slowReason\x12\x1f\n" +
+	"slowReason\x12#\n" +
+	"\rpurge_problem\x18\x1f \x01(\tR\fpurgeProblem\x12\x1f\n" +
 	"\vrecovery_id\x18( \x01(\x04R\n" +
 	"recoveryId\x12.\n" +
 	"\x13largest_shard_bytes\x18> \x01(\x04R\x11largestShardBytes\x12\x1d\n" +

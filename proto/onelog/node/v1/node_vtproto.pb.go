@@ -727,6 +727,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.IsClusterTimeConfirmed = m.IsClusterTimeConfirmed
 	r.Load = m.Load.CloneVT()
 	r.SlowReason = m.SlowReason
+	r.PurgeProblem = m.PurgeProblem
 	r.RecoveryId = m.RecoveryId
 	r.LargestShardBytes = m.LargestShardBytes
 	r.FreeBytes = m.FreeBytes
@@ -2561,6 +2562,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.SlowReason != that.SlowReason {
+		return false
+	}
+	if this.PurgeProblem != that.PurgeProblem {
 		return false
 	}
 	if this.RecoveryId != that.RecoveryId {
@@ -5453,6 +5457,15 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if len(m.PurgeProblem) > 0 {
+		i -= len(m.PurgeProblem)
+		copy(dAtA[i:], m.PurgeProblem)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PurgeProblem)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
 	if len(m.SlowReason) > 0 {
 		i -= len(m.SlowReason)
 		copy(dAtA[i:], m.SlowReason)
@@ -8149,6 +8162,10 @@ func (m *NodeStatus) SizeVT() (n int) {
 		n += 3
 	}
 	l = len(m.SlowReason)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.PurgeProblem)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -14363,6 +14380,38 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.SlowReason = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeProblem", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PurgeProblem = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		case 40:
 			if wireType != 0 {
@@ -24053,6 +24102,42 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.SlowReason = stringValue
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeProblem", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.PurgeProblem = stringValue
 			iNdEx = postIndex
 		case 40:
 			if wireType != 0 {
