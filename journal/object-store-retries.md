@@ -24,6 +24,13 @@ A node gives its first request a short policy, and so refuses after 6 s. The res
 
 A process keeps its role's credentials until they expire, and refreshes them in the background. Without any it fails, so a public bucket now needs credentials too.
 
+## Two more causes of backups that hung or failed
+
+Three slow feed consumers took all three snapshot slots of a leader, and the backup waited without a word. Leaving the feeds two of the slots would have made a third consumer wait for hours, so they now have three of their own,
+outside the slots of repairs. That costs the buffers of three more streams. A node recognizes a feed by its caller being a node, which needs no new field and holds during an upgrade. A command that waits for a slot now says so.
+
+One node's expired certificate is a permanent error, and the cut watcher, the log reader and the choice of a snapshot's writer each ended at the first such error. Each now ends only if all its alternatives give one.
+
 ## Tests
 
-`s3_test.go` in `objectstore`.
+`s3_test.go` in `objectstore`, `TestBackup_DoesNotWaitForTheSnapshotsOfSlowFeeds` and `TestBackup_SucceedsWhileAnyOneNodeIsRefused`.

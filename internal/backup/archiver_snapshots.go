@@ -219,7 +219,7 @@ func (a *archiver) copyOnNode(ctx context.Context, shardID, nodeID uint32) (file
 		var failures []error
 		for _, nodeID := range slices.Concat(nodeIDs[first:], nodeIDs[:first]) {
 			var err error
-			if file, err = a.requestSnapshot(ctx, shardID, planner.FindNode(topology, nodeID).GetClientAddress()); err == nil || retry.IsPermanent(err) {
+			if file, err = a.requestSnapshot(ctx, shardID, planner.FindNode(topology, nodeID).GetClientAddress()); err == nil || errors.Is(err, errRefused) {
 				return err
 			}
 			failures = append(failures, err)

@@ -48,7 +48,7 @@ func callArchive(ctx context.Context, connections *cluster.Connections, address 
 	case status.Code(err) == codes.Unimplemented:
 		return retry.MarkPermanent(fmt.Errorf("the node at %s %w: it runs an earlier release", address, errRefused))
 	case errors.Is(err, snapshot.ErrBusy):
-		err = cluster.MarkProgress(err)
+		err = retry.MarkWaiting(err)
 	}
 	return fmt.Errorf("node at %s: %w", address, err)
 }

@@ -166,7 +166,7 @@ func readShard(ctx context.Context, client *cluster.Client, address string, requ
 		defer time.AfterFunc(timeout, func() { cancel(snapshot.ErrStalled) }).Stop()
 		chunk, err := stream.Recv()
 		if errors.Is(err, snapshot.ErrBusy) {
-			err = cluster.MarkProgress(err)
+			err = retry.MarkWaiting(err)
 		}
 		return chunk, err
 	})

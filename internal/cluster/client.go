@@ -16,6 +16,7 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/retry"
+	"github.com/dorellpay/onelog/internal/snapshot"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -154,6 +155,8 @@ func (c *Client) callEachNode(ctx context.Context, shardID uint32, call func(add
 			// Only the leader makes progress, or aborts a call.
 			if err == nil || retry.IsPermanent(err) || retry.HasProgress(err) {
 				return err
+			} else if errors.Is(err, snapshot.ErrBusy) {
+				return fmt.Errorf("the leader of shard %d at %s is sending %d other snapshots: %w", shardID, descriptor.ClientAddress, MaxReadsPerNode, err)
 			} else if status.Code(err) == codes.Aborted {
 				return errors.New(status.Convert(err).Message())
 			}

@@ -56,6 +56,8 @@ type source struct {
 	nextCallTime time.Time
 	callTimeout  time.Duration
 	failureTime  time.Time
+	// lastError is the result of the last call.
+	lastError error
 }
 
 // response is the result of one call.
@@ -175,9 +177,7 @@ func (r *Reader) acceptResponse(call *response) (accepted []ShardEntries) {
 	if call.hasMore {
 		from.nextCallTime = time.Time{}
 	}
-	if retry.IsPermanent(call.err) {
-		r.failures = append(r.failures, call.err)
-	}
+	from.lastError = call.err
 	for _, shard := range call.shards {
 		if shard.isRequested = false; r.shards[shard.id] != shard {
 			continue
@@ -230,11 +230,16 @@ func (r *Reader) changeSource(shard *followedShard, failure nodev1.ShardLog_Fail
 	if r.chooseSource(shard) {
 		return
 	}
-	truncatedCount := 0
-	for _, failure := range shard.failures {
+	truncatedCount, isRefused := 0, true
+	for nodeID, failure := range shard.failures {
 		if failure == nodev1.ShardLog_FAILURE_TRUNCATED {
 			truncatedCount++
 		}
+		isRefused = isRefused && retry.IsPermanent(r.getSource(nodeID).lastError)
+	}
+	if isRefused {
+		// The refusal of one node, such as one whose certificate has expired, says nothing about the others.
+		r.failures = append(r.failures, r.getSource(shard.nodeID).lastError)
 	}
 	if shard.outageTime.IsZero() {
 		shard.outageTime = time.Now()

@@ -16,7 +16,6 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/keyspace"
-	"github.com/dorellpay/onelog/internal/retry"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -38,7 +37,8 @@ type cutWatcher struct {
 }
 
 // watchCuts passes handle the events of one publisher, and after its failure those of the next. It returns nil when
-// handle is done or the next call should choose another publisher, and otherwise after the failure of all.
+// handle is done or the next call should choose another publisher, and otherwise after the failure of all,
+// which is permanent only if each was.
 func (w *cutWatcher) watchCuts(ctx context.Context, handle func(*nodev1.CutEvent) (isDone bool)) error {
 	topology := w.client.GetTopology()
 	nodeIDs := slices.Sorted(slices.Values(topology.Shards[keyspace.MetadataShard].NodeIds))
@@ -54,9 +54,6 @@ func (w *cutWatcher) watchCuts(ctx context.Context, handle func(*nodev1.CutEvent
 				return nil
 			}
 			failure := fmt.Errorf("node %d at %s: %w", nodeIDs[index], planner.FindNode(topology, nodeIDs[index]).GetClientAddress(), err)
-			if retry.IsPermanent(err) {
-				return failure
-			}
 			if failures = append(failures, failure); !hasAnswered && status.Code(err) == codes.DeadlineExceeded {
 				silentCount++
 			}

@@ -8,7 +8,10 @@ import (
 )
 
 // progressError is the error of an attempt that got further than all earlier ones.
-type progressError struct{ error }
+type progressError struct {
+	error
+	isWaiting bool
+}
 
 func (e progressError) Unwrap() error { return e.error }
 
@@ -23,8 +26,11 @@ func MarkProgress(err error) error {
 	if err == nil {
 		return nil
 	}
-	return progressError{err}
+	return progressError{error: err}
 }
+
+// MarkWaiting is MarkProgress for the failure of an attempt that waits for the progress of others. OnRetry gets it.
+func MarkWaiting(err error) error { return progressError{error: err, isWaiting: true} }
 
 // Policy bounds each step of an operation whose total duration the caller cannot know.
 type Policy struct {
@@ -69,7 +75,11 @@ func RunWithPolicy(ctx context.Context, attempt func() error) error {
 		case timeoutCtx == nil || HasProgress(err):
 			stopTimeout()
 			timeoutCtx, stopTimeout, _ = StartRunningTimer(ctx, policy.Timeout)
-			failureTime = time.Now()
+			if progress, _ := errors.AsType[progressError](err); !progress.isWaiting || failureTime.IsZero() {
+				failureTime = time.Now()
+			} else if policy.OnRetry != nil {
+				policy.OnRetry(err, time.Since(failureTime))
+			}
 		case timeoutCtx.Err() != nil:
 			return MarkPermanent(fmt.Errorf("%w; last error: %w", context.Cause(timeoutCtx), err))
 		case policy.OnRetry != nil:

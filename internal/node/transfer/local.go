@@ -25,7 +25,7 @@ func (s *Service) StoreReplica(ctx context.Context, position *nodev1.CutPosition
 		}
 		return s.CaptureApplied(replica)
 	}
-	return s.runInReadSlot(ctx, func() error {
+	return runInReadSlot(ctx, s.shardReadSlots, func() error {
 		return store(func(send snapshot.SendFunc) error {
 			return s.writeSnapshot(ctx, shard, captureState, pacedByCommand, send)
 		})

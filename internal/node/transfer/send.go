@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc/metadata"
 
 	"github.com/dorellpay/onelog/internal/consensus"
@@ -33,24 +34,31 @@ func (s *Service) RunInSendSlot(ctx context.Context, send func() error) error {
 	return send()
 }
 
-// SendShard streams a snapshot to a command, or returns snapshot.ErrBusy. abort must end ctx.
+func getCaller(ctx context.Context) rpc.Process {
+	return rpc.ParseProcess(func(key string) []string { return metadata.ValueFromIncomingContext(ctx, key) })
+}
+
+// SendShard streams a snapshot to a command or a feed, or returns snapshot.ErrBusy. abort must end ctx.
 func (s *Service) SendShard(
 	ctx context.Context, abort context.CancelCauseFunc, shard uint32, captureState CaptureFunc, send snapshot.SendFunc,
 ) error {
-	return s.runInReadSlot(ctx, func() error {
-		return s.writeSnapshot(ctx, shard, captureState, pacedByCommand, limitSendTime(send, ProgressTimeout, abort))
-	})
+	send = limitSendTime(send, ProgressTimeout, abort)
+	if getCaller(ctx).ID != "" {
+		// A node calls only for a feed. Its consumer may take hours, so it holds no slot of a backup or a repair.
+		return runInReadSlot(ctx, s.feedSlots, func() error { return s.writeCapture(ctx, shard, captureState, pacedByCommand, send) })
+	}
+	return runInReadSlot(ctx, s.shardReadSlots, func() error { return s.writeSnapshot(ctx, shard, captureState, pacedByCommand, send) })
 }
 
-// runInReadSlot counts read as one of the snapshots for commands, or returns snapshot.ErrBusy.
-func (s *Service) runInReadSlot(ctx context.Context, read func() error) error {
+// runInReadSlot runs read in one of slots, or returns snapshot.ErrBusy.
+func runInReadSlot(ctx context.Context, slots *semaphore.Weighted, read func() error) error {
 	// The caller cannot tell a longer wait from a hung node.
 	slotCtx, cancel := context.WithTimeout(ctx, transport.ResponseTimeout/2)
 	defer cancel()
-	if err := s.shardReadSlots.Acquire(slotCtx, 1); err != nil {
+	if err := slots.Acquire(slotCtx, 1); err != nil {
 		return snapshot.ErrBusy
 	}
-	defer s.shardReadSlots.Release(1)
+	defer slots.Release(1)
 	return read()
 }
 
@@ -116,7 +124,7 @@ func (s *Service) SendReplica(ctx context.Context, abort context.CancelCauseFunc
 	if err := s.config.Engine.CheckIntact(request.ShardId); err != nil && !request.Repair.GetAllowsDamage() {
 		return err
 	}
-	caller := rpc.ParseProcess(func(key string) []string { return metadata.ValueFromIncomingContext(ctx, key) })
+	caller := getCaller(ctx)
 	for _, other := range s.config.Peers.LoadTopology().GetNodes() {
 		if other.ClientAddress == caller.RegisteredAddress && other.Id != s.config.Identity.NodeId {
 			s.config.Peers.WatchConnectedPeer(ctx, abort, other.Id)

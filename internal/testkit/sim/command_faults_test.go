@@ -1,20 +1,28 @@
 package sim
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
+	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/backup"
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 func (s *simulation) backUpWithTimeout(admin *cluster.Client, timeout time.Duration) error {
@@ -88,14 +96,70 @@ func TestCallLeader_AsksTheEndpointsWhenAllKnownNodesHaveLeft(t *testing.T) {
 }
 
 // Two commands with slow consumers ask for all send slots of the leader, each for longer than the backup's timeout.
-func TestBackup_WaitsForTheStreamsOfOtherCommands(t *testing.T) {
+func newLargeShardOptions() options {
 	options := newOptions()
 	options.nodeCount, options.replicaCount, options.shardCount = 1, 1, 1
 	options.memtableBudget, options.segmentSize, options.replayBudget, options.retentionBudget = 16<<20, 4<<20, 64<<20, 64<<20
-	runIdleCluster(t, options, func(s *simulation) {
-		for index := range 32 {
-			s.applyOnAny(newPut(fmt.Append(nil, "key", index), string(make([]byte, 512<<10))), s.nodes...)
+	return options
+}
+
+func (s *simulation) fillLargeShard() {
+	for index := range 32 {
+		s.applyOnAny(newPut(fmt.Append(nil, "key", index), string(make([]byte, 512<<10))), s.nodes...)
+	}
+}
+
+func TestBackup_DoesNotWaitForTheSnapshotsOfSlowFeeds(t *testing.T) {
+	options := newLargeShardOptions()
+	options.workload.GroupCount = 1
+	runSimulation(t, options, func(s *simulation) {
+		s.stopWorkload()
+		s.fillLargeShard()
+		var batchCounts [3]atomic.Int64
+		for index := range batchCounts {
+			defer runInBackground(s.ctx, func(ctx context.Context) {
+				err := s.clients[0].ReadChanges(ctx, client.FeedOptions{FromSnapshot: true}, func(*onelogv1.ChangeBatch) error {
+					batchCounts[index].Add(1)
+					return clock.Sleep(ctx, 2*time.Second)
+				})
+				assert.Error(s.t, ctx.Err(), err)
+			})()
 		}
+		time.Sleep(5 * time.Second)
+		for index := range batchCounts {
+			require.Greater(s.t, batchCounts[index].Load(), int64(1))
+		}
+		startTime := time.Now()
+		require.NoError(s.t, s.backUpWithTimeout(s.requireAdminClient(s.adminDialer.Dial), 2*time.Second))
+		require.Less(s.t, time.Since(startTime), 3*time.Second)
+	})
+}
+
+// The error is as permanent as that for an expired certificate.
+func TestBackup_SucceedsWhileAnyOneNodeIsRefused(t *testing.T) {
+	options := newOptions()
+	directory := options.shareArchive()
+	runIdleCluster(t, options, func(s *simulation) {
+		topology := s.requireAdminClient(s.adminDialer.Dial).GetTopology()
+		ctx := cluster.WithRetryPolicy(s.ctx, cluster.RetryPolicy{Timeout: 10 * time.Second})
+		for _, machine := range s.nodes {
+			admin := cluster.NewClient(cluster.NewConnections(func(address string) (*grpc.ClientConn, error) {
+				if address == machine.getClientAddress() {
+					return nil, errors.New("the certificate has expired")
+				}
+				return s.adminDialer.Dial(address)
+			}), topology)
+			directory.Path = "/shared/" + machine.host
+			_, err := backup.Create(ctx, admin, directory, nil)
+			admin.Close()
+			require.NoError(s.t, err, machine.host)
+		}
+	})
+}
+
+func TestBackup_WaitsForTheStreamsOfOtherCommands(t *testing.T) {
+	runIdleCluster(t, newLargeShardOptions(), func(s *simulation) {
+		s.fillLargeShard()
 		var streams sync.WaitGroup
 		defer streams.Wait()
 		for range 2 {
@@ -111,6 +175,12 @@ func TestBackup_WaitsForTheStreamsOfOtherCommands(t *testing.T) {
 			}
 		}
 		time.Sleep(time.Second)
-		require.NoError(s.t, s.backUpWithTimeout(s.requireAdminClient(s.adminDialer.Dial), 2*time.Second))
+		var isReported atomic.Bool
+		ctx := cluster.WithRetryPolicy(s.ctx, cluster.RetryPolicy{Timeout: 2 * time.Second, OnRetry: func(err error, elapsed time.Duration) {
+			isReported.CompareAndSwap(false, errors.Is(err, snapshot.ErrBusy) && elapsed > 2*time.Second)
+		}})
+		_, err := backup.Create(ctx, s.requireAdminClient(s.adminDialer.Dial), newBackupDirectory(), nil)
+		require.NoError(s.t, err)
+		require.True(s.t, isReported.Load(), "the reason for the wait")
 	})
 }
