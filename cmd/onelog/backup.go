@@ -126,6 +126,7 @@ each shard is copied at its own moment, and nothing resumes.`,
 		if shardIDs := summary.IncompleteShards; len(shardIDs) > 0 {
 			title = "Backup"
 			details = fmt.Sprintf("%d shards had no leader, and may lack acknowledged writes: %s\n", len(shardIDs), formatIDs(shardIDs))
+			details += "\"onelog resume --list-parts --source\" lists the parts of transactions that this leaves undecided.\n"
 		}
 		for index, points := range summary.RestorePoints {
 			if points.FollowsGap {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,8 +12,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/backup/bulk"
+	"github.com/dorellpay/onelog/internal/recovery"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
@@ -45,20 +48,28 @@ With --source, the records are those of a restore point of a backup or an archiv
 		if arguments[0] != standardStream {
 			options.ReplayDirectory = filepath.Dir(arguments[0])
 		}
-		var summary bulk.ExportSummary
+		var summary struct {
+			bulk.ExportSummary
+			// TransactionParts are missing from the export, although they may have committed.
+			TransactionParts []recovery.TransactionPart `json:"transaction_parts,omitempty"`
+		}
+		options.InspectSource = func(ctx context.Context, source *archive.Source) (err error) {
+			summary.TransactionParts, err = recovery.ListSourceParts(ctx, source)
+			return err
+		}
 		writeRecords := func(output io.Writer) error {
 			exporter, err := bulk.BeginExport(output)
 			if err != nil {
 				return err
 			}
 			if *sourceLocation == "" {
-				summary, err = exportCluster(command, flags, exporter, arguments[0], options)
+				summary.ExportSummary, err = exportCluster(command, flags, exporter, arguments[0], options)
 				return err
 			}
 			source, err := location.getDirectory(*sourceLocation)
 			if err == nil {
 				options.OnProgress = newShardProgress(command, "exported")
-				summary, err = exporter.ExportBackup(command.Context(), source, until, options)
+				summary.ExportSummary, err = exporter.ExportBackup(command.Context(), source, until, options)
 			}
 			return err
 		}
@@ -74,6 +85,10 @@ With --source, the records are those of a restore point of a backup or an archiv
 		}
 		if err != nil {
 			return fmt.Errorf("export %s: %w", arguments[0], err)
+		}
+		if parts := summary.TransactionParts; len(parts) > 0 {
+			printParts(command.ErrOrStderr(), parts)
+			fmt.Fprintf(command.ErrOrStderr(), "The export lacks these %d parts of transactions. For whole ones, export a cluster after docs/operate/reconcile.md.\n", len(parts))
 		}
 		if flags.json {
 			return printJSON(command.OutOrStdout(), summary)

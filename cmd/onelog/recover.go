@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -80,6 +79,11 @@ Each surviving replica passes through a temporary file under TMPDIR.`,
 		} else {
 			result, err = recovery.Plan(command.Context(), admin, options)
 		}
+		if err != nil && result != nil && result.HistoryNumber != 0 {
+			// A repeat does not list the lost parts of the shards that serve again.
+			printParts(command.ErrOrStderr(), result.TransactionParts)
+			fmt.Fprintln(command.ErrOrStderr(), resumeAdvice)
+		}
 		if err != nil {
 			return err
 		}
@@ -101,13 +105,6 @@ func executeRecovery(command *cobra.Command, admin *cluster.Client, options reco
 	}
 	defer os.RemoveAll(scratch)
 	return recovery.Run(command.Context(), admin, options, backup.Directory{FS: disk.NewOS(), Path: scratch}, newShardProgress(command, "processed"))
-}
-
-func describePart(part recovery.TransactionPart) string {
-	if part.State == recovery.PartLost {
-		return "is lost, although the transaction has committed"
-	}
-	return fmt.Sprintf("%s (%s)", part.State, strings.Join(part.Writes, ", "))
 }
 
 func printRecovery(command *cobra.Command, flags *clientFlags, result *recovery.Recovery) error {
@@ -141,9 +138,7 @@ func printRecovery(command *cobra.Command, flags *clientFlags, result *recovery.
 	if slices.ContainsFunc(result.Shards, func(shard recovery.Shard) bool { return shard.RefusesWrites }) {
 		fmt.Fprintln(table, "A shard with too few voters refuses writes until its other nodes are rebuilt, or set-replicas lowers the replica count.")
 	}
-	for _, part := range result.TransactionParts {
-		fmt.Fprintf(table, "Transaction %s with home shard %d: its part in shard %d %s.\n", part.TransactionID, part.HomeShardID, part.ShardID, describePart(part))
-	}
+	printParts(table, result.TransactionParts)
 	if len(result.UnreadShardIDs) > 0 {
 		fmt.Fprintf(table, "The transactions of shards %s could not be read.\n", formatIDs(result.UnreadShardIDs))
 	}

@@ -46,7 +46,7 @@ func (s *Status) warnAboutShards(summaryFormat, advice string, isAffected func(S
 func (s *Status) listPaymentProblems() []Problem {
 	return slices.Concat(
 		s.warnAboutShards("a transaction is stuck on %s",
-			`Requests for its keys are refused until its home shard answers, or after a recovery until "onelog resume". See stuck_transaction in "onelog status --json --shards".`,
+			`Requests for its keys are refused until its home shard answers, or after a recovery until "onelog resume --end-parts". See stuck_transaction in "onelog status --json --shards".`,
 			func(shard ShardStatus) bool { return shard.StuckTransaction != nil }),
 		s.warnAboutShards("on_expiry cannot apply on %s",
 			`A counter that it increments is no integer or would overflow. "onelog status --json --shards" names the record as blocked_expiry_key.`,

@@ -23,7 +23,7 @@ func (t *commitTask) loadIntent(stored storedIntent, timerSlot uint16) {
 	operations := t.request.Operations[:0]
 	t.Task = Task{Request: &t.request, timerSlot: timerSlot, lookups: t.lookups[:0]}
 	var write nodev1.Intent_Write
-	for decoder := stored.newWriteDecoder(); decoder.Len() > 0; {
+	for _, decoder := stored.splitEncoding(); decoder.Len() > 0; {
 		if readIntentWrite(&decoder, &write); write.OperationType == 0 {
 			continue
 		}

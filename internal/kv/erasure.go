@@ -121,6 +121,7 @@ func eraseResult(value []byte) []byte {
 	}
 	erased := &onelogv1.Response{
 		Outcome: stored.Outcome, FailedIndex: stored.FailedIndex, Results: slices.Repeat([]*onelogv1.Result{{IsErased: true}}, len(stored.Results)),
+		Decision: stored.Decision,
 	}
 	if stored.Error != nil {
 		erased.Error = &onelogv1.Error{Code: stored.Error.Code, Message: request.FormatCode(stored.Error.Code) + ": the partition was erased since"}

@@ -208,6 +208,8 @@ func (e *Evaluator) executeRequest(task *Task, scratch *Scratch) *onelogv1.Respo
 		return e.executeErase(task)
 	case first.Type == request.Resume:
 		return e.executeResume()
+	case first.Type == request.EndWaitingParts:
+		return e.endWaitingParts()
 	}
 	response := executeOperations(task, e.requestTime, e.lastVersion, scratch)
 	if task.acquiresLocks() {

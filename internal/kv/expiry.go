@@ -81,6 +81,9 @@ func GetVisibleExpiry(record keyspace.Record) uint64 {
 	return decodeExtension(record).DeadlineMs
 }
 
+// GetOnExpiry returns the Operation.on_expiry of a record, or nil.
+func GetOnExpiry(record keyspace.Record) []byte { return decodeExtension(record).OnExpiry }
+
 func isDue(record keyspace.Record, now uint64) bool {
 	return len(record.Extension) > 0 && decodeExtension(record).DeadlineMs <= now
 }

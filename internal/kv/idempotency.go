@@ -73,6 +73,9 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 	expiresAt := max(e.getMeasuredTime(), callStart) + request.GetRetentionMs(task.Request.Idempotency) + graceMs + maxDatingErrorMs
 	scratch.record = keyspace.AppendRecord(scratch.record[:0], keyspace.Record{Version: 1 + graceMs + maxDatingErrorMs, ExpiresAt: expiresAt, Value: fingerprint[:]})
 	scratch.record = appendResponse(scratch.record, storedResponse)
+	if task.Transaction != nil && task.Transaction.Origin != nil && storedResponse.Outcome == request.Applied {
+		scratch.record = appendStoredDecision(scratch.record, task, scratch)
+	}
 	name := lookupResult
 	if task.Request.Idempotency.StoreUnderAlternateKey {
 		name = lookupAlternateResult
@@ -137,7 +140,7 @@ func decodeResult(stored keyspace.Record, fingerprint [fingerprintSize]byte, ope
 	case response.Error.GetCode() == onelogv1.ErrorCode_ERROR_CODE_CANCELLED:
 		return response
 	case bytes.HasPrefix(stored.Value, fingerprint[:]) && fitsOperations(response, len(operations)):
-		response.IsReplayed = true
+		response.IsReplayed, response.Decision = true, nil
 		return response
 	}
 	return NewRefusal(onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH, "the idempotency key was already used with other parameters")

@@ -97,7 +97,7 @@ func (e *Evaluator) holdPart(task *Task, response *onelogv1.Response, now uint64
 // logIntent logs an intent with the writes that appendWrites adds to scratch.response, and returns its ID.
 // That is a version of its own, above those of its records.
 func (e *Evaluator) logIntent(step *onelogv1.Step, scratch *Scratch, appendWrites func()) uint64 {
-	scratch.response = appendSlot(scratch.response[:0], step.SenderSlot)
+	scratch.response = appendIntentHead(scratch.response[:0], step)
 	appendWrites()
 	e.lastVersion++
 	e.entry = wire.AppendBytes(binary.AppendUvarint(appendAttemptEffect(e.entry, tagIntent, step.AttemptId), e.lastVersion), scratch.response)

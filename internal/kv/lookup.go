@@ -29,6 +29,8 @@ const (
 	// lookupSessionResult is a response that does not fit the session table.
 	lookupSessionResult
 	lookupImportProgress
+	// lookupOriginResult is the idempotency record that the origin of a query names.
+	lookupOriginResult
 )
 
 func (n lookupName) isOperation() bool { return n <= lookupImportedResult }
@@ -113,6 +115,9 @@ func (t *Task) appendKey(buffer []byte, index int) []byte {
 		return appendResultKey(buffer, slot, message.Operations[0].Key, message.Idempotency.Key)
 	case lookupAlternateResult:
 		return appendResultKey(buffer, slot, message.Operations[0].Key, message.Idempotency.AlternateKey)
+	case lookupOriginResult:
+		origin, _ := DecodeOrigin(message.Step.Origin)
+		return appendResultKey(buffer, slot, origin.PartitionKey, origin.IdempotencyKey)
 	case lookupSessionResult:
 		return appendSessionKey(buffer, slot, message.Session)
 	case lookupImportProgress:

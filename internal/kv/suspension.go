@@ -53,19 +53,46 @@ func (e *Evaluator) isSuspended(record keyspace.Record) bool {
 	return cmp.Or(extension.PutVersion, record.Version) <= e.suspension.MaxVersion || slices.Contains(e.suspension.ImportIds, extension.ImportId)
 }
 
-// MayHaveLostResolution reports whether presumed abort is suspended for an intent of this shard, whose home may have forgotten its commit.
-func (s *State) MayHaveLostResolution(intentID uint64) bool {
-	return s.suspension.GetLossTimeMs() != 0 && intentID <= s.suspension.MaxVersion
+// HasWrites is false for an intent whose commit and abort have the same effect. It never waits for an operator.
+func HasWrites(intent *nodev1.Intent) bool {
+	return slices.ContainsFunc(intent.Writes, func(write *nodev1.Intent_Write) bool { return write.OperationType != 0 })
 }
 
-// MayHaveLostDecision reports whether presumed abort is suspended for an intent whose home is this shard. preparedAtMs may be 0.
-func (s *State) MayHaveLostDecision(preparedAtMs uint64) bool {
-	return preparedAtMs != 0 && preparedAtMs <= s.suspension.GetLossTimeMs()
+// MayHaveLostResolution reports whether presumed abort is suspended for an intent of the shard with suspension,
+// because its home may have forgotten its commit.
+func MayHaveLostResolution(suspension *nodev1.Suspension, intent *nodev1.Intent) bool {
+	return suspension.GetLossTimeMs() != 0 && intent.Id <= suspension.MaxVersion && HasWrites(intent)
 }
 
-// GetPrepareTime returns 0 unless the attempt has an intent.
-func (s *State) GetPrepareTime(attemptID uint64) uint64 {
-	return s.transactions.intents.GetValue(attemptID).preparedAtMs
+// MayHaveLostDecision reports whether presumed abort is suspended for an intent whose home has suspension and historyNumber.
+// encodedOrigin is empty for an intent from before LossFormatVersion, and preparedAtMs is also 0 for a part without writes.
+func MayHaveLostDecision(suspension *nodev1.Suspension, historyNumber, preparedAtMs uint64, encodedOrigin []byte) bool {
+	if origin, isValid := DecodeOrigin(encodedOrigin); isValid {
+		return suspension.GetLossTimeMs() != 0 && origin.HistoryNumber != historyNumber
+	}
+	return preparedAtMs != 0 && preparedAtMs <= suspension.GetLossTimeMs()
+}
+
+// findWritingIntent returns nil unless the attempt has an intent with writes.
+func (s *State) findWritingIntent(attemptID uint64) *nodev1.Intent {
+	if stored := s.transactions.intents.GetValue(attemptID); stored.id != 0 {
+		if intent := stored.decodeIntent(attemptID); HasWrites(intent) {
+			return intent
+		}
+	}
+	return nil
+}
+
+// MayHaveLostResolution implements txn.Intents.
+func (s *State) MayHaveLostResolution(attemptID uint64) bool {
+	intent := s.findWritingIntent(attemptID)
+	return intent != nil && MayHaveLostResolution(s.suspension, intent)
+}
+
+// GetOrigin implements txn.Intents.
+func (s *State) GetOrigin(attemptID uint64) (origin []byte, preparedAtMs uint64) {
+	intent := s.findWritingIntent(attemptID)
+	return intent.GetOrigin(), intent.GetPreparedAtMs()
 }
 
 // chooseImportGeneration returns the ID that all records share which are imported until the next resume. It is
@@ -88,10 +115,24 @@ func (e *Evaluator) suspendImport(generation uint64) {
 	}
 }
 
-// executeResume lifts the whole suspension.
+// executeResume lifts the whole suspension, unless an intent waits. That may lock a hold whose capture has committed.
 func (e *Evaluator) executeResume() *onelogv1.Response {
-	if e.suspension != nil {
-		e.logSuspension(&nodev1.Suspension{})
+	if e.suspension == nil {
+		return newResponse(request.Applied, 1)
+	}
+	for _, intent := range e.state.ListIntents() {
+		if MayHaveLostResolution(e.suspension, intent) {
+			return request.NewRefusal(0, request.NewInvalidError(`a part of transaction %016x waits: run "onelog resume --end-parts" first`, intent.AttemptId))
+		}
+	}
+	e.logSuspension(&nodev1.Suspension{})
+	return newResponse(request.Applied, 1)
+}
+
+// endWaitingParts lifts only the suspension of presumed abort.
+func (e *Evaluator) endWaitingParts() *onelogv1.Response {
+	if e.suspension.GetLossTimeMs() != 0 {
+		e.logSuspension(&nodev1.Suspension{MaxVersion: e.suspension.MaxVersion, ImportIds: e.suspension.ImportIds})
 	}
 	return newResponse(request.Applied, 1)
 }

@@ -6,38 +6,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
-	"github.com/dorellpay/onelog/internal/kv"
-	"github.com/dorellpay/onelog/internal/request"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
-	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
-
-// PartState is what a recovery does to one shard's part of a transaction.
-type PartState string
-
-const (
-	// PartCommits has a decision, and needs nothing.
-	PartCommits PartState = "commits"
-	// PartWaits has no decision, which may be among the lost entries. It keeps its keys until a resume aborts it.
-	PartWaits PartState = "waits"
-	// PartLost belongs to a committed transaction, and is not in the shard's copy.
-	PartLost PartState = "lost"
-)
-
-// TransactionPart belongs to an unfinished transaction that involves a recovered shard.
-type TransactionPart struct {
-	TransactionID string    `json:"transaction_id"`
-	State         PartState `json:"state"`
-	ShardID       uint32    `json:"shard_id"`
-	HomeShardID   uint32    `json:"home_shard_id"`
-	// Writes describes the part, unless it is lost.
-	Writes []string `json:"writes,omitempty"`
-}
 
 const (
 	// readStatesPerNode bounds the states that one node sends at a time.
@@ -50,104 +25,117 @@ func (r *Recovery) findTransactions(ctx context.Context, client *cluster.Client)
 	if len(r.Shards) == 0 {
 		return
 	}
-	sources, isRecovered := map[uint32]candidate{}, map[uint32]bool{}
+	copies, sources := make([]ShardCopy, len(r.survey.Shards)-1), map[uint32]candidate{}
 	hasTransactions := false
-	for shardID := uint32(1); int(shardID) < len(r.survey.Shards); shardID++ {
-		if replicas := listCandidates(r.survey, shardID); len(replicas) > 0 {
-			if source := slices.MaxFunc(replicas, compareCandidates); source.Status.IntentCount+source.Status.DecisionCount > 0 {
-				sources[shardID], hasTransactions = source, true
-			}
+	for shardID := uint32(1); int(shardID) <= len(copies); shardID++ {
+		// The log of a shard without a leader may lack a decision, unless the shard continues from it.
+		if report := r.survey.Shards[shardID]; report.HasConfirmedLeader() {
+			sources[shardID] = candidate{Replica: report.Leader, address: r.survey.GetAddress(report.Leader.NodeID)}
 		}
 	}
-	states := map[uint32]*nodev1.AppliedState{}
 	for _, shard := range r.Shards {
-		isRecovered[shard.ShardID] = true
-		delete(sources, shard.ShardID)
+		if shard.ShardID == keyspace.MetadataShard {
+			continue
+		}
+		copied := &copies[shard.ShardID-1]
+		if copied.IsIncomplete, sources[shard.ShardID] = true, shard.source; shard.Source != SourceReplica {
+			copied.State, hasTransactions = cmp.Or(shard.source.backupState, &nodev1.AppliedState{}), hasTransactions || len(shard.source.backupState.GetIntents()) > 0
+			delete(sources, shard.ShardID)
+		}
 		// The counts of a replica do not cover the entries that it has not applied.
-		if status := shard.source.Status; shard.Source != SourceReplica {
-			states[shard.ShardID] = cmp.Or(shard.source.backupState, &nodev1.AppliedState{})
-		} else if hasTransactions || status.AppliedIndex < status.LastIndex {
-			sources[shard.ShardID] = shard.source
+		hasTransactions = hasTransactions || shard.Source == SourceReplica && shard.source.Status.AppliedIndex < shard.source.Status.LastIndex
+	}
+	for _, source := range sources {
+		hasTransactions = hasTransactions || source.Status.IntentCount+source.Status.DecisionCount > 0
+	}
+	if hasTransactions {
+		readStates(ctx, client, sources, copies)
+	}
+	for index, copied := range copies {
+		if _, hasSource := sources[uint32(index+1)]; copied.State == nil && (hasTransactions || !hasSource) {
+			r.UnreadShardIDs = append(r.UnreadShardIDs, uint32(index+1))
 		}
 	}
-	r.readStates(ctx, client, sources, states)
-	r.TransactionParts = listParts(states, isRecovered, uint32(len(r.survey.Shards)-1))
+	r.TransactionParts = ListParts(copies)
 }
 
-func (r *Recovery) readStates(ctx context.Context, client *cluster.Client, sources map[uint32]candidate, states map[uint32]*nodev1.AppliedState) {
-	shardIDs := slices.Sorted(maps.Keys(sources))
-	var mutex sync.Mutex
+func readStates(ctx context.Context, client *cluster.Client, sources map[uint32]candidate, copies []ShardCopy) {
 	getNodeIDs := func(shardID uint32) []uint32 { return []uint32{sources[shardID].NodeID} }
 	// The report must not keep a shard from being recovered.
-	_ = cluster.ForEachShard(ctx, shardIDs, getNodeIDs, readStatesPerNode, nil, func(ctx context.Context, shardID uint32) error {
-		state, err := readState(ctx, client, shardID, sources[shardID])
-		mutex.Lock()
-		defer mutex.Unlock()
-		if err != nil {
-			r.UnreadShardIDs = append(r.UnreadShardIDs, shardID)
-		} else {
-			states[shardID] = state
-		}
+	_ = cluster.ForEachShard(ctx, slices.Sorted(maps.Keys(sources)), getNodeIDs, readStatesPerNode, nil, func(ctx context.Context, shardID uint32) error {
+		copies[shardID-1].State, _ = readState(ctx, client, sources[shardID].address, &nodev1.ShardRequest{ShardId: shardID, Local: true})
 		return nil
 	})
-	slices.Sort(r.UnreadShardIDs)
 }
 
-func readState(ctx context.Context, client *cluster.Client, shardID uint32, source candidate) (*nodev1.AppliedState, error) {
+func readState(ctx context.Context, client *cluster.Client, address string, request *nodev1.ShardRequest) (*nodev1.AppliedState, error) {
 	ctx, cancel := context.WithTimeout(ctx, readStateTimeout)
 	defer cancel()
-	stream, err := client.GetNode(source.address).ReadShard(ctx, &nodev1.ShardRequest{ShardId: shardID, Local: true})
+	stream, err := client.GetNode(address).ReadShard(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	chunk, err := stream.Recv()
-	return chunk.GetState(), err
+	if err != nil {
+		return nil, err
+	}
+	return trimState(chunk.State), nil
 }
 
-func listParts(states map[uint32]*nodev1.AppliedState, isRecovered map[uint32]bool, shardCount uint32) (parts []TransactionPart) {
-	cut := kv.NewCut()
-	for shardID, state := range states {
-		cut.AddShard(shardID, state)
+// ListWaitingParts returns the parts of a running cluster that a loss of entries keeps undecided. It needs the leaders
+// of all data shards, because a part whose home is silent may still commit.
+func ListWaitingParts(ctx context.Context, client *cluster.Client) (parts []TransactionPart, _ error) {
+	topology := client.GetTopology()
+	copies, shardIDs := make([]ShardCopy, len(topology.Shards)-1), make([]uint32, len(topology.Shards)-1)
+	for index := range shardIDs {
+		shardIDs[index] = uint32(index + 1)
 	}
-	for shardID, state := range states {
-		for _, intent := range state.Intents {
-			part := TransactionPart{formatTransactionID(intent.AttemptId), PartWaits, shardID, keyspace.GetShard(uint16(intent.HomeSlot), shardCount), describeWrites(intent)}
-			if cut.IsCommitted(intent) {
-				part.State = PartCommits
+	getNodeIDs := func(shardID uint32) []uint32 { return topology.Shards[shardID].NodeIds[:1] }
+	readLeader := func(ctx context.Context, shardID uint32) error {
+		return client.CallLeader(ctx, shardID, func(address string) error {
+			state, err := readState(ctx, client, address, &nodev1.ShardRequest{ShardId: shardID})
+			if err != nil {
+				return err
 			}
-			if isRecovered[shardID] || isRecovered[part.HomeShardID] {
-				parts = append(parts, part)
+			if first := copies[shardID-1].State; first != nil {
+				first.Intents = slices.DeleteFunc(first.Intents, func(intent *nodev1.Intent) bool {
+					_, isFound := slices.BinarySearchFunc(state.Intents, intent.AttemptId, func(other *nodev1.Intent, id uint64) int { return cmp.Compare(other.AttemptId, id) })
+					return !isFound
+				})
+			} else {
+				copies[shardID-1].State = state
 			}
-		}
-		for _, decision := range state.Decisions {
-			for _, decided := range decision.Parts {
-				// The ID of an intent is a version of its shard.
-				partShardID := keyspace.GetShard(uint16(decided.Slot), shardCount)
-				if copied := states[partShardID]; isRecovered[partShardID] && copied != nil && decided.IntentId > copied.LastVersion {
-					parts = append(parts, TransactionPart{formatTransactionID(decision.AttemptId), PartLost, partShardID, shardID, nil})
-				}
-			}
-		}
+			return nil
+		})
 	}
-	slices.SortFunc(parts, func(a, b TransactionPart) int {
-		return cmp.Or(cmp.Compare(a.TransactionID, b.TransactionID), cmp.Compare(a.ShardID, b.ShardID))
-	})
-	return parts
+	// An intent may commit, and its home forget the decision, between the reads of the two. The second pass omits that intent.
+	for range 2 {
+		if err := cluster.ForEachShard(ctx, shardIDs, getNodeIDs, readStatesPerNode, nil, readLeader); err != nil {
+			return nil, fmt.Errorf("list the waiting parts: %w", err)
+		}
+		parts, shardIDs = omitCommitted(ListParts(copies)), nil
+		for _, part := range parts {
+			shardIDs = append(shardIDs, part.ShardID)
+		}
+		slices.Sort(shardIDs)
+		shardIDs = slices.Compact(shardIDs)
+	}
+	return parts, nil
 }
 
-func formatTransactionID(attemptID uint64) string { return fmt.Sprintf("%016x", attemptID) }
-
-func describeWrites(intent *nodev1.Intent) (descriptions []string) {
-	for _, write := range intent.Writes {
-		record, _ := keyspace.DecodeRecord(write.Record) // A malformed record has no value.
-		switch onelogv1.OperationType(write.OperationType) {
-		case request.Increment:
-			descriptions = append(descriptions, fmt.Sprintf("increment %q by %d", write.Key, write.Delta))
-		case request.Delete:
-			descriptions = append(descriptions, fmt.Sprintf("delete %q", write.Key))
-		case request.Put, request.PutWithOnExpiry, request.Append:
-			descriptions = append(descriptions, fmt.Sprintf("put %q to %q", write.Key, record.Value))
+// ListSourceParts returns the parts that a restore point with all shards leaves undecided, or has lost.
+func ListSourceParts(ctx context.Context, source *archive.Source) ([]TransactionPart, error) {
+	copies := make([]ShardCopy, len(source.Point.Shards))
+	for index := range copies {
+		state, err := source.ReadState(ctx, uint32(index+1))
+		if err != nil {
+			return nil, err
 		}
+		copies[index] = ShardCopy{State: trimState(state), IsIncomplete: source.Point.CutTime.IsZero()}
 	}
-	return descriptions
+	return omitCommitted(ListParts(copies)), nil
+}
+
+func omitCommitted(parts []TransactionPart) []TransactionPart {
+	return slices.DeleteFunc(parts, func(part TransactionPart) bool { return part.State == PartCommits })
 }

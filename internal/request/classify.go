@@ -24,6 +24,7 @@ const (
 	PutWithOnExpiry = onelogv1.OperationType_OPERATION_TYPE_PUT_WITH_ON_EXPIRY
 	Erase           = onelogv1.OperationType_OPERATION_TYPE_ERASE
 	Resume          = onelogv1.OperationType_OPERATION_TYPE_RESUME
+	EndWaitingParts = onelogv1.OperationType_OPERATION_TYPE_END_WAITING_PARTS
 )
 
 // Short names for the outcomes.

@@ -136,8 +136,8 @@ func validateOperation(operation *onelogv1.Operation, valueLimit int) *onelogv1.
 		return NewTooLargeError("value size in bytes", len(operation.Value), valueLimit)
 	case len(operation.ExpectedValue) > MaxValueSize:
 		return NewTooLargeError("expected value size in bytes", len(operation.ExpectedValue), MaxValueSize)
-	case operation.Type < Get || operation.Type > Resume:
-		return NewInvalidError("operation type %d is not get, put, delete, increment, check, append, resolve, erase or resume", operation.Type)
+	case operation.Type < Get || operation.Type > EndWaitingParts:
+		return NewInvalidError("operation type %d is not get, put, delete, increment, check, append, resolve, erase, resume or end_waiting_parts", operation.Type)
 	case len(operation.Value) > 0 && !IsPut(operation) && operation.Type != Append:
 		return NewInvalidError("value applies only to a put or append")
 	case operation.TtlMs != 0 && !IsPut(operation) && operation.Type != Append && operation.Type != Increment:

@@ -126,6 +126,7 @@ func (s *Shard) beginAttempt(task *Task) {
 		if t.HasPartIn(s.host.IsShardSilent) {
 			task.addVoteTicks(longWaitTicks)
 		}
+		t.Origin = l.evaluator.EncodeOrigin(&task.Task, s.GetMembership().HistoryNumber)
 		l.coordinator.BeginAttempt(t)
 	}
 }
@@ -177,8 +178,9 @@ func (s *Shard) startRead(task *Task) {
 		var needsConfirmation bool
 		if task.response, needsConfirmation = l.coordinator.AnswerQuery(step); !needsConfirmation {
 			task.term = 0
-		} else if s.state.MayHaveLostDecision(step.PreparedAtMs) {
-			task.response.Outcome = request.ConditionFailed
+		} else if !s.state.ReviseAbort(&task.Task, task.response, s.GetMembership().HistoryNumber, &s.scratch.Evaluation) {
+			s.fetchRecords(task)
+			return
 		}
 		s.continueRead(task, kv.ReadDone)
 	}

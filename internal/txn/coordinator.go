@@ -121,6 +121,7 @@ func (c *Coordinator) requestVote(t *Transaction, p *part) {
 	}
 	step := newStep(stepType, p.slot, attemptID, 0)
 	step.Operations, step.MaxResultSize, step.SenderSlot, step.Priority = p.operations, p.maxResultSize, t.homeSlot, t.Priority
+	step.Origin = t.Origin
 	c.host.SendStep(request.ClassParticipant, step, func(vote *onelogv1.Response) { c.handleVote(t, p, attemptID, vote) })
 }
 

@@ -21,10 +21,10 @@ type Participant struct {
 
 // Intents is the applied state of a participant.
 type Intents interface {
-	// GetPrepareTime returns 0 unless the attempt has an intent.
-	GetPrepareTime(attemptID uint64) uint64
-	// MayHaveLostResolution reports whether a recovery may have brought an intent back after its commit.
-	MayHaveLostResolution(intentID uint64) bool
+	// GetOrigin returns zero values unless the attempt has an intent with writes.
+	GetOrigin(attemptID uint64) (origin []byte, preparedAtMs uint64)
+	// MayHaveLostResolution reports whether a recovery may have brought the attempt's intent back after its commit.
+	MayHaveLostResolution(attemptID uint64) bool
 }
 
 // SendWounds tells their homes which holders a request of higher priority has begun to wait for.
@@ -58,14 +58,15 @@ func (p Participant) sendQuery(holder *lock.Holder, onEnd func()) {
 		stepType = request.Wound
 	}
 	query := newStep(stepType, holder.HomeSlot, holder.AttemptID, holder.IntentID)
-	query.SenderSlot, query.PreparedAtMs = slot, p.Intents.GetPrepareTime(holder.AttemptID)
+	query.SenderSlot = slot
+	query.Origin, query.PreparedAtMs = p.Intents.GetOrigin(holder.AttemptID)
 	p.Caller.SendStep(request.ClassInternal, query, func(answer *onelogv1.Response) {
 		switch {
 		case !p.isHeld(holder):
 		case !holder.IsLogged && answer.Outcome != request.ConditionFailed:
 			// The read has ended, or its home is unreachable.
 			p.Locks.Release(holder, 0)
-		case answer.Outcome != request.Applied, answer.IntentId != holder.IntentID && p.Intents.MayHaveLostResolution(holder.IntentID):
+		case answer.Outcome != request.Applied, answer.IntentId != holder.IntentID && !answer.IsAbortProven && p.Intents.MayHaveLostResolution(holder.AttemptID):
 			onEnd()
 		default:
 			outcome := request.Abort

@@ -17,8 +17,9 @@ type Step struct {
 	Slot, SenderSlot                            uint16
 	MaxResultSize                               uint32
 	AttemptID, IntentID, Priority, PreparedAtMs uint64
-	// Operations must not change until the response.
+	// Operations and Origin must not change until the response.
 	Operations []*onelogv1.Operation
+	Origin     []byte
 }
 
 // StepMessage is the memory of a step's request.
@@ -31,7 +32,7 @@ type StepMessage struct {
 func (m *StepMessage) BuildRequest(step *Step) *onelogv1.Request {
 	m.step = onelogv1.Step{
 		Type: step.Type, Slot: uint32(step.Slot), SenderSlot: uint32(step.SenderSlot),
-		AttemptId: step.AttemptID, IntentId: step.IntentID, Priority: step.Priority, PreparedAtMs: step.PreparedAtMs,
+		AttemptId: step.AttemptID, IntentId: step.IntentID, Priority: step.Priority, PreparedAtMs: step.PreparedAtMs, Origin: step.Origin,
 	}
 	m.request = onelogv1.Request{Step: &m.step, Operations: step.Operations, MaxResultSize: step.MaxResultSize}
 	return &m.request

@@ -75,6 +75,8 @@ type Transaction struct {
 	Owner any
 	// Priority is set before the first attempt, and later ones keep it.
 	Priority uint64
+	// Origin is set before each attempt, for its prepares. It may be nil.
+	Origin   []byte
 	homeSlot uint16
 	isRead   bool
 	parts    []part

@@ -16,13 +16,28 @@ var ledgerMutations = []mutation{
 	},
 	{
 		name:         "recovered_participant_presumes_abort",
-		replacements: []replacement{{"internal/kv/suspension.go", "s.suspension.GetLossTimeMs() != 0 &&", "false &&"}},
+		replacements: []replacement{{"internal/kv/suspension.go", "suspension.GetLossTimeMs() != 0 && intent.Id", "false && intent.Id"}},
 		tests:        []testName{{"internal/testkit/sim", "TestRecover_ReportsTransactionsAndAbortsNoneBeforeAResume"}},
 	},
 	{
 		name:         "recovered_home_presumes_abort",
-		replacements: []replacement{{"internal/kv/suspension.go", "preparedAtMs != 0 &&", "false &&"}},
+		replacements: []replacement{{"internal/kv/suspension.go", "origin.HistoryNumber != historyNumber", "origin.HistoryNumber != historyNumber && false"}},
 		tests:        []testName{{"internal/testkit/sim", "TestRecover_ReportsTransactionsAndAbortsNoneBeforeAResume"}},
+	},
+	{
+		name:         "stored_result_lacks_decision",
+		replacements: []replacement{{"internal/kv/idempotency.go", "task.Transaction.Origin != nil &&", "false &&"}},
+		tests:        []testName{{"internal/recovery", "TestReconcilePage_ConservesTheMoneyOfEveryCopy"}},
+	},
+	{
+		name:         "repeated_request_commits_earlier_attempt",
+		replacements: []replacement{{"internal/kv/origin.go", "if decoder.ReadUint64() != query.AttemptId {", "if decoder.ReadUint64() == 0 {"}},
+		tests:        []testName{{"internal/kv", "TestReviseAbort_DecidesOnlyWhatTheHomeProves"}},
+	},
+	{
+		name:         "resume_overtakes_waiting_part",
+		replacements: []replacement{{"internal/kv/suspension.go", "if MayHaveLostResolution(e.suspension, intent) {", "if false {"}},
+		tests:        []testName{{"internal/kv", "TestResume_RunsNoOnExpiryWhileAPartWaits"}},
 	},
 	{
 		name:         "erasure_overtakes_intents",

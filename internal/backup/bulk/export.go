@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
@@ -63,6 +64,8 @@ type ExportOptions struct {
 	Prefix []byte
 	// OnProgress may be nil.
 	OnProgress cluster.ProgressFunc
+	// InspectSource may be nil. It precedes the first record.
+	InspectSource func(context.Context, *archive.Source) error
 }
 
 func (o *ExportOptions) selectsRecord(kind keyspace.Kind, key []byte) bool {
@@ -97,6 +100,11 @@ func (e *Exporter) ExportBackup(ctx context.Context, directory backup.Directory,
 	}
 	defer source.Close()
 	e.summary.CutTime = source.Point.CutTime
+	if options.InspectSource != nil {
+		if err := options.InspectSource(ctx, source); err != nil {
+			return e.summary, err
+		}
+	}
 	cut := kv.NewCut()
 	for _, file := range source.Point.Shards {
 		state, err := source.ReadState(ctx, file.ShardID)

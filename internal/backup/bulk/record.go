@@ -43,8 +43,8 @@ type record struct {
 	onExpiry []byte
 	// exportDelta is 1 on the first line of an export and -1 on its last. Both have a versionCounter.
 	exportDelta int
-	// isResume is set if the record is no line, and resumes the shard of key.
-	isResume bool
+	// shardOperation is set if the record is no line, and applies that operation to the shard of key.
+	shardOperation onelogv1.OperationType
 	// mayRepeatKey is set if an earlier line may have given key an expiring record with this version or a higher one.
 	mayRepeatKey bool
 }
@@ -77,8 +77,8 @@ func (p putRequest) setRecord(r *record) *onelogv1.Request {
 	}
 	if r.onExpiry != nil {
 		operation.Type, operation.ImportId = request.PutWithOnExpiry, onExpiryImportID
-	} else if r.isResume {
-		operation.Type = request.Resume
+	} else if r.shardOperation != 0 {
+		operation.Type = r.shardOperation
 	}
 	if r.version != 0 || r.versionCounter != 0 {
 		operation.Imported = p.imported

@@ -6,15 +6,27 @@ import (
 	"fmt"
 	"sync/atomic"
 	"time"
+
+	"github.com/dorellpay/onelog/internal/request"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 // Resume starts all that imports, a restore or a recovery have suspended in the shards of options.Store.
 func Resume(ctx context.Context, options ImportOptions) error {
+	return applyToAllShards(ctx, options, request.Resume, "resume on_expiry")
+}
+
+// EndWaitingParts lets the shards of options.Store abort the parts of transactions that wait.
+func EndWaitingParts(ctx context.Context, options ImportOptions) error {
+	return applyToAllShards(ctx, options, request.EndWaitingParts, "end the waiting parts")
+}
+
+func applyToAllShards(ctx context.Context, options ImportOptions, operation onelogv1.OperationType, description string) error {
 	var progressTime atomic.Pointer[time.Time]
 	progressTime.Store(new(time.Now()))
-	err := newLane(options, &progressTime).writeToAllShards(ctx, numberedRecord{record: record{isResume: true}})
+	err := newLane(options, &progressTime).writeToAllShards(ctx, numberedRecord{record: record{shardOperation: operation}})
 	if lineError, ok := errors.AsType[*LineError](err); ok {
-		return fmt.Errorf("resume on_expiry: %w", lineError.Err)
+		return fmt.Errorf("%s: %w", description, lineError.Err)
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -59,10 +60,10 @@ func TestRecover_ReportsTransactionsAndAbortsNoneBeforeAResume(t *testing.T) {
 		}
 		var hasIntactHome, hasIntactParticipant bool
 		for _, part := range result.TransactionParts {
-			if part.State == recovery.PartWaits {
+			if part.State == recovery.PartWaits || part.State == recovery.PartUnknown {
 				waitingCounts[part.ShardID]++
 				hasIntactHome, hasIntactParticipant = hasIntactHome || !isRecovered[part.HomeShardID], hasIntactParticipant || !isRecovered[part.ShardID]
-				require.Regexp(s.t, `^increment "creditor.*" by 1$`, part.Writes[0])
+				require.Regexp(s.t, `^{"operations":\[{"increment":{"delta":"1","key":"creditor.*"}}\]}$`, string(part.Transaction))
 			}
 		}
 		require.True(s.t, hasIntactHome && hasIntactParticipant, "%+v", result.TransactionParts)
@@ -77,9 +78,14 @@ func TestRecover_ReportsTransactionsAndAbortsNoneBeforeAResume(t *testing.T) {
 		}
 		require.Equal(s.t, waitingCounts, stuckCounts)
 		require.Contains(s.t, fmt.Sprint(status.Health.Problems), "a transaction is stuck")
+		listed, err := recovery.ListWaitingParts(s.ctx, s.requireAdminClient(s.adminDialer.Dial))
+		require.NoError(s.t, err)
+		require.Equal(s.t, slices.DeleteFunc(result.TransactionParts, func(part recovery.TransactionPart) bool {
+			return part.State == recovery.PartCommits || part.State == recovery.PartLost
+		}), listed)
 
 		for _, shard := range s.listDataShards() {
-			s.applyRequest(newRequest(&onelogv1.Operation{Type: request.Resume, Key: s.getKey(shard, "resume")}))
+			s.applyRequest(newRequest(&onelogv1.Operation{Type: request.EndWaitingParts, Key: s.getKey(shard, "resume")}))
 		}
 		s.waitUntil(recoveryTimeout, "the end of all transactions", s.checkTransactionsEnded)
 	})
