@@ -42,3 +42,18 @@ func TestSetAddress_ReadmitsNodesThatExchangedAddresses(t *testing.T) {
 	c.RequireSuccess("node", "set-address", "4", nodes[1].ClientAddress)
 	require.Equal(t, nodes[0].ClientAddress, c.WaitHealthy().Nodes[4].ClientAddress)
 }
+
+// Recover would take the empty nodes for proof that the silent ones, which may be behind a partition, are gone.
+func TestSetAddress_RefusesAnEmptyNodeWhileAShardHasNoLeader(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, devcluster.Options{NodeCount: 6, ReplicaCount: 3, ShardCount: 2})
+	// The metadata group has five replicas, and keeps its majority.
+	silentIDs := c.WaitHealthy().Shards[1].Voters[:2]
+	for _, nodeID := range silentIDs {
+		require.NoError(t, c.Kill(nodeID))
+	}
+	arguments := []string{"node", "set-address", clustertest.FormatIDs(silentIDs[0])[0], c.StartEmptyNodes(1).Endpoints[0]}
+	c.RequireTimeout("may still serve it", arguments...)
+	require.NoError(t, c.Restart(silentIDs[1]))
+	c.RequireSuccess(arguments...)
+}

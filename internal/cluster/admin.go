@@ -279,6 +279,9 @@ func (s *adminService) SetNodeAddress(ctx context.Context, request *adminv1.SetN
 			if old, err := connections.GetStatus(ctx, known.ClientAddress, true); err == nil && planner.IsServing(known, old) && old.Node.ClientAddress == known.ClientAddress {
 				return fmt.Errorf("node %d still runs at %s; stop it first", known.Id, known.ClientAddress)
 			}
+			if planner.NeedsRebuild(nodeStatus) || nodeStatus.Node.StoreId != known.StoreId {
+				return checkStoreMayBeAbandoned(pollTopology(ctx, topology, connections.GetStatus), known)
+			}
 		}
 		return nil
 	}
@@ -302,6 +305,19 @@ func (s *adminService) SetNodeAddress(ctx context.Context, request *adminv1.SetN
 		}
 		return nil
 	})
+}
+
+// checkStoreMayBeAbandoned precedes the move of a node to an address without its store. Recover takes an answer at the registered
+// address for proof that the store no longer serves, but it may be running behind a partition, with a majority of a shard.
+func checkStoreMayBeAbandoned(survey *Survey, node *nodev1.NodeDescriptor) error {
+	for id, report := range survey.Shards {
+		isAffected := slices.Contains(survey.Topology.Shards[id].NodeIds, node.Id) || planner.FindMember(report.Membership, node.Id) != nil
+		if isAffected && !report.HasConfirmedLeader() {
+			return transientError{fmt.Errorf("shard %d has no leader with a quorum, so the store of node %d may still serve it, and only that store can take a new address: "+
+				`start the node or an empty one at %s, or see "onelog backup --from-survivors"`, id, node.Id, node.ClientAddress)}
+		}
+	}
+	return nil
 }
 
 func surveyInto(ctx context.Context, survey **Survey) func(*Connections, *nodev1.Topology) error {
