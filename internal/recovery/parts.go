@@ -31,6 +31,8 @@ const (
 	PartUnknown PartState = "unknown"
 	// PartLost belongs to a committed transaction, and is not in the shard's copy.
 	PartLost PartState = "lost"
+	// PartMayBeLost belongs to a committed transaction, and the shard's copy has either all of it or nothing.
+	PartMayBeLost PartState = "may_be_lost"
 )
 
 // TransactionPart belongs to an unfinished transaction of which a shard may have lost entries.
@@ -54,6 +56,8 @@ type ShardCopy struct {
 	State *nodev1.AppliedState
 	// IsIncomplete is set if the shard continues from State, and so loses the later entries.
 	IsIncomplete bool
+	// MayHaveUncommitted is set if State may include entries that a later leader has replaced, with other writes of the same versions.
+	MayHaveUncommitted bool
 }
 
 // trimState returns the fields of state that ListParts needs, so that those of all shards fit in memory.
@@ -92,10 +96,9 @@ func ListParts(copies []ShardCopy) (parts []TransactionPart) {
 		}
 		for _, decision := range shard.State.GetDecisions() {
 			for _, decided := range decision.Parts {
-				// The ID of an intent is a version of its shard.
 				partShardID := keyspace.GetShard(uint16(decided.Slot), shardCount)
-				if copied := copies[partShardID-1]; copied.IsIncomplete && copied.State != nil && decided.IntentId > copied.State.LastVersion {
-					parts = append(parts, TransactionPart{TransactionID: formatTransactionID(decision.AttemptId), State: PartLost, ShardID: partShardID, HomeShardID: shardID})
+				if state := classifyDecidedPart(decision.AttemptId, decided.IntentId, copies[partShardID-1]); state != "" {
+					parts = append(parts, TransactionPart{TransactionID: formatTransactionID(decision.AttemptId), State: state, ShardID: partShardID, HomeShardID: shardID})
 				}
 			}
 		}
@@ -104,6 +107,21 @@ func ListParts(copies []ShardCopy) (parts []TransactionPart) {
 		return cmp.Or(cmp.Compare(a.TransactionID, b.TransactionID), cmp.Compare(a.ShardID, b.ShardID))
 	})
 	return parts
+}
+
+// classifyDecidedPart returns "" if shard has the intent or its commit.
+func classifyDecidedPart(attemptID, intentID uint64, shard ShardCopy) PartState {
+	isPart := func(intent *nodev1.Intent) bool { return intent.AttemptId == attemptID && intent.Id == intentID }
+	switch {
+	case !shard.IsIncomplete || shard.State == nil:
+		return ""
+	case intentID > shard.State.LastVersion:
+		// The ID of an intent is a version of its shard.
+		return PartLost
+	case shard.MayHaveUncommitted && !slices.ContainsFunc(shard.State.Intents, isPart):
+		return PartMayBeLost
+	}
+	return ""
 }
 
 // classifyIntent returns the state of an intent without a decision, or "" if presumed abort is right for it.

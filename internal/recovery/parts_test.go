@@ -24,6 +24,10 @@ func TestListParts_NamesOnlyTheDecidedPartsThatARecoveredCopyLacks(t *testing.T)
 	}
 	expected := []TransactionPart{{TransactionID: "0000000000000002", State: PartLost, ShardID: 2, HomeShardID: 1}}
 	require.Equal(t, expected, ListParts(copies))
+
+	// Version 10 may be that of another write, which no majority had.
+	copies[1].MayHaveUncommitted = true
+	require.Equal(t, append([]TransactionPart{{TransactionID: "0000000000000001", State: PartMayBeLost, ShardID: 2, HomeShardID: 1}}, expected...), ListParts(copies))
 }
 
 // The home may return with the decision.

@@ -43,7 +43,8 @@ func (r *Recovery) findTransactions(ctx context.Context, client *cluster.Client)
 			delete(sources, shard.ShardID)
 		}
 		// The counts of a replica do not cover the entries that it has not applied.
-		hasTransactions = hasTransactions || shard.Source == SourceReplica && shard.source.Status.AppliedIndex < shard.source.Status.LastIndex
+		copied.MayHaveUncommitted = shard.Source == SourceReplica && shard.source.Status.AppliedIndex < shard.source.Status.LastIndex
+		hasTransactions = hasTransactions || copied.MayHaveUncommitted
 	}
 	for _, source := range sources {
 		hasTransactions = hasTransactions || source.Status.IntentCount+source.Status.DecisionCount > 0
@@ -131,7 +132,9 @@ func ListSourceParts(ctx context.Context, source *archive.Source) ([]Transaction
 		if err != nil {
 			return nil, err
 		}
-		copies[index] = ShardCopy{State: trimState(state), IsIncomplete: source.Point.CutTime.IsZero()}
+		copies[index] = ShardCopy{
+			State: trimState(state), IsIncomplete: source.Point.CutTime.IsZero(), MayHaveUncommitted: slices.Contains(source.Point.IncompleteShards, uint32(index+1)),
+		}
 	}
 	return omitCommitted(ListParts(copies)), nil
 }

@@ -10,6 +10,11 @@ var recoveryMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestBackUpSurvivors_WaitsForANodeThatIsStarting")},
 	},
 	{
+		name:         "empty_node_takes_address_of_silent_store",
+		replacements: []replacement{{"internal/cluster/admin.go", "if isAffected && !report.HasConfirmedLeader() {", "if isAffected && false {"}},
+		tests:        []testName{{"internal/cluster", "TestSetAddress_RefusesAnEmptyNodeWhileAShardHasNoLeader"}},
+	},
+	{
 		name:         "silent_voter_counts_as_lost",
 		replacements: []replacement{{"internal/recovery/plan.go", "r.checkNodeAnswers(nodeID); err != nil", "r.checkNodeAnswers(nodeID); err != nil && r.survey.Statuses[nodeID] != nil"}},
 		tests:        []testName{nameSimulationTest("TestRecover_RefusesWhileOneVoterIsSilent")},

@@ -81,7 +81,7 @@ func TestRecover_ReportsTransactionsAndAbortsNoneBeforeAResume(t *testing.T) {
 		listed, err := recovery.ListWaitingParts(s.ctx, s.requireAdminClient(s.adminDialer.Dial))
 		require.NoError(s.t, err)
 		require.Equal(s.t, slices.DeleteFunc(result.TransactionParts, func(part recovery.TransactionPart) bool {
-			return part.State == recovery.PartCommits || part.State == recovery.PartLost
+			return part.State != recovery.PartWaits && part.State != recovery.PartUnknown
 		}), listed)
 
 		for _, shard := range s.listDataShards() {
