@@ -31,6 +31,8 @@ A part that fails locks what it has read, and the locks that a decline depends o
 
 An increment in escrow that fails for every combination of the pending ones cannot take a shared lock, because those hold the key. Waiting for an exclusive one would
 drain a busy account at each decline. It instead stays in escrow with no delta and the opposite bound, so only an increment that could reverse the decline waits.
+At first that bound stayed until no increment was pending, as all bounds did. An independent check by a model showed that one finished decline then blocked a top-up for as long as an unrelated credit
+was stuck. The release of such a claim now computes the bounds again, in one pass over the key's pending increments.
 
 Beside the previous release, an old home aborts the new intents as it does any other, and a new home skips a failed part without a lock. The failed part of a read still confirms its term
 before it votes, because an old home does not wait for its unlock.

@@ -187,5 +187,7 @@ func (s *State) MeetsOldIntent(task *Task, maxIntentID uint64) bool {
 		t.minIntentID = min(t.minIntentID, stored.id)
 	}
 	covers := task.getKeyFilter()
-	return t.hasIntentUpTo(maxIntentID, func(write *nodev1.Intent_Write) bool { return write.OperationType != 0 && covers(aliasString(write.Key)) })
+	return t.hasIntentUpTo(maxIntentID, func(write *nodev1.Intent_Write) bool {
+		return write.OperationType != 0 && covers(aliasString(write.Key))
+	})
 }

@@ -38,7 +38,8 @@ func (i *Increment) NegateBounds() Increment {
 type escrow struct {
 	// debits and credits are the sums of the magnitudes of the negative and the positive deltas.
 	debits, credits uint64
-	// floor and headroom, which is the distance of the ceiling from the highest value, do not fall until no increment is pending.
+	// floor and headroom, which is the distance of the ceiling from the highest value, fall only
+	// when no increment is pending, or when Table.Release computes them again.
 	floor, headroom uint64
 }
 

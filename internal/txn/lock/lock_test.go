@@ -183,6 +183,20 @@ func TestTable_ServesTheWaitersOfAKeyInBatches(t *testing.T) {
 	require.True(t, table.IsEmpty())
 }
 
+func TestTable_ForgetsTheBoundOfADeclineWhileAnotherIncrementIsPending(t *testing.T) {
+	var table testTable
+	table.startRequest('a', Escrow, true, testKey)
+	debit := Increment{Delta: -10, Max: math.MaxInt64}
+	decline := &Holder{AttemptID: 1, Claims: []Claim{{Key: []byte(testKey), Mode: Escrow, Increment: debit.NegateBounds()}}}
+	table.Grant(decline)
+	credit, waiter := &Claim{Key: []byte(testKey), Mode: Escrow, Increment: Increment{Delta: 10, Min: math.MinInt64, Max: math.MaxInt64}}, &Waiter{}
+	require.False(t, table.Admit(credit, waiter))
+	waiter.Park()
+	table.Release(decline, 0)
+	require.Equal(t, []*Waiter{waiter}, table.TakeReady())
+	require.True(t, table.Admit(credit, waiter))
+}
+
 func (t *testTable) requestReservation(priority rune) *Waiter {
 	waiter := &Waiter{Priority: uint64(priority)}
 	t.RequestReservation([]byte(testKey), waiter)

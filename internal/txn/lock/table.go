@@ -222,6 +222,13 @@ func (t *Table) Release(holder *Holder, entryNumber uint64) {
 		if lastIndex == 0 {
 			t.markChanged(lock)
 			t.removeIfUnused(lock)
+		} else if claim.Mode == Escrow && claim.Increment.Delta == 0 {
+			// The bound of a decline is one that no request has asked for, so it must not outlast its claim.
+			lock.escrow = escrow{}
+			for _, pending := range lock.claims {
+				lock.escrow.addIncrement(&pending.Increment)
+			}
+			t.markChanged(lock)
 		}
 	}
 	t.holders.RemoveValue(holder.AttemptID)
