@@ -11,8 +11,10 @@ import (
 const (
 	// MaxImportedVersion is the highest record version that raises a shard's counter, which needs room to grow.
 	MaxImportedVersion = 1 << 62
-	// MaxVersionCounter admits the counter of a shard that has imported MaxImportedVersion.
-	MaxVersionCounter = 1 << 63
+	// MaxInputCounter admits the counter of a shard that has imported MaxImportedVersion.
+	MaxInputCounter = 1 << 63
+	// MaxVersionCounter admits the exports of a shard that has imported MaxInputCounter, which mark their counters.
+	MaxVersionCounter = MaxInputCounter + MaxImportedVersion
 	// MinVersionCounter raises a shard's counter only to the cluster time in microseconds.
 	MinVersionCounter = 1
 	// MaxImportBatchSize bounds ImportPosition.index. It keeps a batch well below the requests that one shard admits.

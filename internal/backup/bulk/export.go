@@ -13,6 +13,7 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/kv"
+	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/wire"
 )
 
@@ -180,8 +181,14 @@ func (e *Exporter) writeVersionCounter(lastVersion uint64) error {
 	if counter <= e.versionCounter {
 		return nil
 	}
+	var mark string
+	if counter > request.MaxVersionCounter {
+		return fmt.Errorf("a shard has reached version %d, and no import accepts a version_counter above %d: use backup", lastVersion, uint64(request.MaxVersionCounter))
+	} else if counter > request.MaxInputCounter {
+		mark = fmt.Sprintf(`,"export":%q`, exportContinue)
+	}
 	e.versionCounter = counter
-	size, err := fmt.Fprintf(e.output, "{\"version_counter\":\"%d\"}\n", counter)
+	size, err := fmt.Fprintf(e.output, "{\"version_counter\":\"%d\"%s}\n", counter, mark)
 	e.summary.SizeBytes += uint64(size)
 	return err
 }

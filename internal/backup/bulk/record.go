@@ -30,6 +30,8 @@ const onExpiryImportID = 1
 const (
 	exportBegin = "begin"
 	exportEnd   = "end"
+	// exportContinue marks a version_counter above request.MaxInputCounter between those lines.
+	exportContinue = "continue"
 )
 
 // record is one line. With an idempotencyKey it is a stored result, and key is
@@ -43,6 +45,8 @@ type record struct {
 	onExpiry []byte
 	// exportDelta is 1 on the first line of an export and -1 on its last. Both have a versionCounter.
 	exportDelta int
+	// hasExport is set for every value of the field "export".
+	hasExport bool
 	// shardOperation is set if the record is no line, and applies that operation to the shard of key.
 	shardOperation onelogv1.OperationType
 	// mayRepeatKey is set if an earlier line may have given key an expiring record with this version or a higher one.
@@ -148,8 +152,11 @@ func (d *lineDecoder) decodeLine(line []byte) (record, uint16, error) {
 		if r.key != nil || r.value != nil || r.ttlMs != 0 || r.expiresAtMs != 0 || r.idempotencyKey != nil || r.version != 0 {
 			return record{}, 0, errors.New("version_counter excludes all other fields but export")
 		}
+		if r.versionCounter > request.MaxInputCounter && !r.hasExport {
+			return record{}, 0, fmt.Errorf("version_counter %d is outside the range 1 to %d", r.versionCounter, uint64(request.MaxInputCounter))
+		}
 		r.key = []byte("version_counter")
-	case r.exportDelta != 0:
+	case r.hasExport:
 		return record{}, 0, errors.New("export requires version_counter")
 	case r.key == nil:
 		return record{}, 0, errors.New("key or key_base64 is missing or null")
@@ -210,6 +217,7 @@ func (d *lineDecoder) decodeField(r *record, name string, value jsontext.Value) 
 		r.versionCounter, err = d.decodeVersion(name, value)
 	case "export":
 		r.exportDelta, err = d.decodeExportDelta(value)
+		r.hasExport = value.Kind() != 'n'
 	case "ttl":
 		if value.Kind() != 'n' {
 			var failure *onelogv1.Error
@@ -247,7 +255,7 @@ func (d *lineDecoder) decodeVersion(name string, value jsontext.Value) (uint64, 
 // decodeExportDelta returns 0 for null.
 func (d *lineDecoder) decodeExportDelta(value jsontext.Value) (int, error) {
 	switch text := string(d.decodeText(value)); {
-	case value.Kind() == 'n':
+	case value.Kind() == 'n' || text == exportContinue:
 		return 0, nil
 	case text == exportBegin:
 		return 1, nil

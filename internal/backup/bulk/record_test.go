@@ -48,6 +48,7 @@ var invalidLines = map[string]string{
 	`{"version_counter":"7","key":"a"}`:           "excludes all other fields",
 	`{"version_counter":"7","export":"start"}`:    "neither",
 	`{"key":"a","value":"b","export":"end"}`:      "requires version_counter",
+	`{"version_counter":9223372036854775809}`:     "outside the range",
 	`{"version_counter":18446744073709551615}`:    "outside the range",
 	`{"key":"a","value":"b","version":0}`:         "not a positive integer",
 	`{"key":"a","value":"b","expires_at":1.8e12}`: "RFC 3339",

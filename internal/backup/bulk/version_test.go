@@ -76,3 +76,19 @@ func TestExport_IsImportedWithItsVersionsAfterAnImportOfTheHighestVersion(t *tes
 	summary := clustertest.DecodeJSON[bulk.ImportSummary](t, target.RequireSuccess("import", path, "--json", "--checkpoint", path+".checkpoint"))
 	require.Equal(t, bulk.ImportSummary{RecordCount: 2}, summary)
 }
+
+func TestExport_IsImportedAfterAnImportOfTheHighestCounter(t *testing.T) {
+	source, directory := startSingleNode(t, 1), t.TempDir()
+	importText(t, source, fmt.Sprintf(`{"version_counter":"%d"}`, uint64(request.MaxInputCounter)))
+	for round := range 2 {
+		source.RequireSuccess("put", fmt.Sprint("key", round), "value")
+		target, path := startSingleNode(t, 1), filepath.Join(directory, fmt.Sprint(round, ".jsonl"))
+		source.RequireSuccess("export", path)
+		summary := clustertest.DecodeJSON[bulk.ImportSummary](t, target.RequireSuccess("import", path, "--json", "--checkpoint", path+".checkpoint"))
+		require.EqualValues(t, round+1, summary.RecordCount)
+		require.Zero(t, summary.NewVersionCount)
+		source = target
+	}
+	importText(t, source, fmt.Sprintf(`{"version_counter":"%d","export":"continue"}`, uint64(request.MaxVersionCounter)))
+	source.RequireFailure("no import accepts a version_counter above", "export", filepath.Join(directory, "last.jsonl"))
+}
