@@ -121,6 +121,7 @@ func (e *Evaluator) appendWrites(task *Task, scratch *Scratch) {
 		case !request.IsReadOperation(operation):
 			scratch.record = keyspace.AppendRecord(scratch.record[:0], changes[0].record)
 			write.Mode, write.OperationType, write.Delta = nodev1.Intent_MODE_EXCLUSIVE, uint32(operation.Type), operation.Delta
+			e.lastExpiry = max(e.lastExpiry, GetVisibleExpiry(changes[0].record))
 			write.Record, e.lastVersion, changes = scratch.record, max(e.lastVersion, changes[0].record.Version), changes[1:]
 		case claim.Mode != lock.Shared:
 			write.Mode = nodev1.Intent_MODE_EXCLUSIVE_READ

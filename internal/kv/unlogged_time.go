@@ -1,6 +1,10 @@
 package kv
 
-import "github.com/dorellpay/onelog/internal/clock"
+import (
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
 
 // A rewind keeps a record expired only if the log has a time after its expiry. An idle shard
 // therefore logs the time when records expire, and every shard logs it before a rewind.
@@ -32,12 +36,24 @@ func (s *State) HasUnloggedExpiry(now uint64) bool {
 	return s.expiries.last != 0 && now >= max(s.expiries.first, s.time.Deadline+expiryLogIntervalMs)
 }
 
-// GetLastExpiry returns a time by which every TTL has ended, proposals included.
+// GetLastExpiry returns a time by which every TTL has ended, proposals and intents included.
 func (e *Evaluator) GetLastExpiry() uint64 {
-	if lastExpiry := max(e.lastExpiry, e.state.expiries.last, e.state.lastInheritedExpiry); lastExpiry != noInheritedExpiry {
+	if lastExpiry := max(e.lastExpiry, e.state.expiries.last, e.state.lastInheritedExpiry, GetLastIntentExpiry(e.state.ListIntents())); lastExpiry != noInheritedExpiry {
 		return lastExpiry
 	}
 	return 0
+}
+
+// GetLastIntentExpiry returns the latest expiry of the records that intents would store, or 0. Their TTLs run from the prepare.
+func GetLastIntentExpiry(intents []*nodev1.Intent) (lastExpiry uint64) {
+	for _, intent := range intents {
+		for _, write := range intent.Writes {
+			// A write without a record, and a malformed one, which cannot commit, have no expiry.
+			record, _ := keyspace.DecodeRecord(write.Record)
+			lastExpiry = max(lastExpiry, GetVisibleExpiry(record))
+		}
+	}
+	return lastExpiry
 }
 
 // CoverStoredRecords takes a retention time by which the engine's records have expired, or 0 if none expires.

@@ -48,7 +48,7 @@ func getClockRange(statuses map[uint32]*nodev1.NodeStatus) (earliestMs, latestMs
 // readSourceExpiries reads the records, because the bounds in an applied state include deleted records, and earlier releases omit them.
 func readSourceExpiries(ctx context.Context, source archive.ShardReader, latestClockMs uint64) (expiries sourceExpiries, err error) {
 	err = source(ctx, func(receive snapshot.ReceiveFunc) error {
-		_, err := snapshot.Read(ctx, receive, nil, func(key, encoded []byte) error {
+		state, err := snapshot.Read(ctx, receive, nil, func(key, encoded []byte) error {
 			if len(key) < keyspace.PrefixSize || keyspace.GetKind(key) != keyspace.KindData {
 				return nil
 			}
@@ -60,6 +60,7 @@ func readSourceExpiries(ctx context.Context, source archive.ShardReader, latestC
 			}
 			return err
 		})
+		expiries.lastMs = max(expiries.lastMs, kv.GetLastIntentExpiry(state.GetIntents()))
 		return err
 	})
 	return expiries, err
