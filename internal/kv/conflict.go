@@ -117,6 +117,12 @@ func (e *Evaluator) reserveBusyKey(task *Task, now uint64, scratch *Scratch) boo
 	}
 	task.listClaims(scratch)
 	for index := range scratch.claims {
+		// The votes would hold keys of other shards during this wait, and a reservation would hold this one.
+		if claim := &scratch.claims[index]; e.locks.MeetsStuckHolder(claim) {
+			return e.locks.Admit(claim, e.blockTask(task, now))
+		}
+	}
+	for index := range scratch.claims {
 		if claim := &scratch.claims[index]; e.locks.NeedsReservation(claim) {
 			e.locks.RequestReservation(claim.Key, e.blockTask(task, now))
 			return task.waiter.HasReservation()

@@ -109,9 +109,6 @@ func (w *worker) Reply(task *shard.Task, response *onelogv1.Response) {
 	if task.Trace != nil && w.store.node.metrics.observeTrace(task, response) {
 		w.health.ObserveQueueDelay(task.Trace.Durations[shard.StageQueue])
 	}
-	if task.Request.Scan != nil {
-		w.store.scanCount.Add(-1)
-	}
 	if response.Error != nil {
 		w.store.node.CountRefusal(response.Error.Reason)
 	}

@@ -23,8 +23,6 @@ const (
 	fetchBatchSize = 16
 )
 
-var errScanLimit = errors.New("the node runs its maximum of scans")
-
 type readItem struct {
 	replica *shard.Shard
 	task    *shard.Task
@@ -37,7 +35,7 @@ type readJob struct {
 	worker *worker
 	items  []readItem
 	view   *engine.View
-	// holdsScan is set if the job itself counts in store.scanCount.
+	// holdsScan is set if the job counts in store.scanCount.
 	holdsScan bool
 	// err is the error of a scan, or the reason why no lookup of the batch has run.
 	err error
@@ -56,14 +54,10 @@ func (w *worker) FetchRecords(r *shard.Shard, task *shard.Task) {
 func (w *worker) ScanRecords(r *shard.Shard, task *shard.Task) {
 	lower, upper := task.GetScanBounds()
 	job := readJob{worker: w, items: []readItem{{replica: r, task: task}}}
-	// A request was admitted on its arrival.
-	if task.IsSweep() {
-		job.holdsScan = w.store.admitScan()
-		if !job.holdsScan {
-			job.err = errScanLimit
-			w.finishReadJob(job)
-			return
-		}
+	if job.holdsScan = w.store.admitScan(); !job.holdsScan {
+		job.err = shard.ErrScanLimit
+		w.finishReadJob(job)
+		return
 	}
 	if job.view, job.err = w.store.engine.NewView(lower, upper, r.GetState().GetMemtables()...); job.err != nil {
 		w.finishReadJob(job)

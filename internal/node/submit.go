@@ -20,7 +20,7 @@ const (
 	metadataReserve = 64
 	// shardClassDivisor is the ratio of a worker's limits for clients to those for each other class, which has its own.
 	shardClassDivisor = 4
-	// maxScanCount bounds a node's scans in progress, each of which pins tables.
+	// maxScanCount bounds a node's scans that have a view, which pins tables. One that waits for a lock has none.
 	maxScanCount = 1024
 	// taskOverhead approximates the memory of a request beside its keys and values.
 	taskOverhead = 512
@@ -152,9 +152,6 @@ func (w *worker) admitTask(task *shard.Task) onelogv1.RefusalReason {
 	load := &w.admitted[task.Class]
 	if w.closed || load.count >= countLimit || load.size >= byteLimit {
 		return request.ReasonWorkerLimit
-	}
-	if task.Request.Scan != nil && !w.store.admitScan() {
-		return request.ReasonScanLimit
 	}
 	load.addTasks(1, task.Size)
 	return 0

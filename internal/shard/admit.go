@@ -49,9 +49,6 @@ func (s *Shard) admitTask(task *Task) *onelogv1.Response {
 	kind, load := task.getKind(), &s.scratch.load
 	s.taskCounts[kind]++
 	load.taskCount++
-	if kind == kindScan {
-		return nil
-	}
 	if task.Transaction != nil && task.Request.Step != nil {
 		return request.NewRefusal(0, request.NewInvalidError("a step for shard %d has a key of another shard", s.GetShard()))
 	}

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/dorellpay/onelog/internal/consensus"
@@ -14,6 +15,9 @@ import (
 
 // maxFetchCount bounds the fetches that flushes can invalidate for one task.
 const maxFetchCount = 16
+
+// ErrScanLimit is the error of a Host.ScanRecords that has not started.
+var ErrScanLimit = errors.New("the node runs its maximum of scans")
 
 // Sink receives the response to a request.
 type Sink interface {
@@ -237,6 +241,8 @@ func (s *Shard) ResumeTask(task *Task, err error) {
 	switch {
 	case task.IsSweep():
 		s.resumeSweep(task, err)
+	case errors.Is(err, ErrScanLimit):
+		s.finishTask(task, kv.NewTransientRefusal(request.ReasonScanLimit, err.Error()))
 	case err != nil:
 		s.finishTask(task, kv.NewTransientRefusal(request.ReasonReadFailed, fmt.Sprintf("read shard %d: %s", s.GetShard(), task.DescribeReadError(err))))
 	case task.IsAbandoned(s.host.GetElapsedMilli()):

@@ -67,6 +67,9 @@ func (p Participant) sendQuery(holder *lock.Holder, onEnd func()) {
 			// The read has ended, or its home is unreachable.
 			p.Locks.Release(holder, 0)
 		case answer.Outcome != request.Applied, answer.IntentId != holder.IntentID && !answer.IsAbortProven && p.Intents.MayHaveLostResolution(holder.AttemptID):
+			if answer.Outcome != request.ConditionFailed || p.Intents.MayHaveLostResolution(holder.AttemptID) {
+				p.Locks.MarkStuck(holder)
+			}
 			onEnd()
 		default:
 			outcome := request.Abort

@@ -94,6 +94,11 @@ var transactionMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestDecline_OfAReadIsRepeatedIfAnEarlierPartHasLostItsLock")},
 	},
 	{
+		name:         "waiter_for_stuck_holder_keeps_its_positions",
+		replacements: []replacement{{"internal/txn/participant.go", "p.Locks.MarkStuck(holder)", ""}},
+		tests:        []testName{nameSimulationTest("TestRequest_ThatWaitsForAShardWithoutAMajorityDelaysNoOther")},
+	},
+	{
 		name:         "read_ignores_intents",
 		replacements: []replacement{{"internal/shard/task.go", "if s.meetsIntent(task) {", "if false {"}},
 		tests:        []testName{visibilityTest, contentionTest},

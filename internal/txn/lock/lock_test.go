@@ -267,3 +267,19 @@ func TestTable_KeepsLaterIntentsOutOfTheRangeOfAWaitingScan(t *testing.T) {
 	scan.Leave()
 	require.Equal(t, "c", table.releaseRequests())
 }
+
+func TestTable_KeepsNoPositionForARequestThatWaitsForAStuckHolder(t *testing.T) {
+	var table testTable
+	a, busy := table.startRequest('a', Escrow, true, "stuck"), table.startRequest('b', Escrow, true, "busy")
+	table.startRequest('c', Shared, false, "busy", "stuck")
+	d := table.startRequest('d', Escrow, true, "stuck", "busy")
+	require.Equal(t, "ab", table.releaseRequests())
+	table.MarkStuck(&a.holder)
+	require.Equal(t, "d", table.releaseRequests())
+	require.Empty(t, table.releaseRequests(a))
+	e := table.startRequest('e', Escrow, true, "stuck")
+	require.Equal(t, "ce", table.releaseRequests(busy, d), "the read has its positions again")
+	table.releaseRequests(e)
+	table.RetireEntry(0)
+	require.True(t, table.IsEmpty())
+}

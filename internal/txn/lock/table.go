@@ -54,6 +54,7 @@ type Holder struct {
 	// TickCount belongs to the package that asks for the outcome.
 	TickCount int
 
+	isStuck      bool
 	inlineClaims [1]Claim
 }
 
@@ -72,6 +73,9 @@ type keyLock struct {
 	reservations reservations
 	// grantedAt is the Table.clock at which claims last ceased to be empty. changedAt is that of the last event that can end a wait.
 	grantedAt, changedAt uint64
+	// stuckCount counts the claims of stuck holders. relaxedAt is the Table.clock of the last event that can end a wait for them.
+	stuckCount int
+	relaxedAt  uint64
 	// releaseCount counts the elements of Table.releases for this lock.
 	releaseCount int
 	inlineClaims [1]*Claim
@@ -90,7 +94,7 @@ type release struct {
 //
 // Invariants:
 //   - The claims on one key have one mode, and there is only one if that is Exclusive.
-//   - A waiter on a key keeps new claims of lower priority off that key, so every wait ends: see Waiter.
+//   - A waiter on a key keeps new claims of lower priority off that key, so every wait ends: see Waiter. A wait for a stuck holder is the exception.
 //   - If a waiter has a higher priority than a holder of its key, that holder is wounded. Its home then aborts it
 //     rather than let it wait, so waits form no lasting cycle.
 type Table struct {
@@ -219,6 +223,11 @@ func (t *Table) Release(holder *Holder, entryNumber uint64) {
 			lock.releaseCount++
 			t.releases.Push(release{lock, entryNumber})
 		}
+		if holder.isStuck {
+			if lock.stuckCount--; lock.stuckCount == 0 {
+				t.markRelaxed(lock)
+			}
+		}
 		if lastIndex == 0 {
 			t.markChanged(lock)
 			t.removeIfUnused(lock)
@@ -229,6 +238,7 @@ func (t *Table) Release(holder *Holder, entryNumber uint64) {
 				lock.escrow.addIncrement(&pending.Increment)
 			}
 			t.markChanged(lock)
+			t.markRelaxed(lock)
 		}
 	}
 	t.holders.RemoveValue(holder.AttemptID)

@@ -26,6 +26,8 @@ type Waiter struct {
 	// queuedAt and parkedAt are values of Table.clock. parkedAt is 0 while the request is not parked.
 	queuedAt, parkedAt uint64
 	hasLeft            bool
+	// stuckLock is nil, or a key with a stuck holder that the last admission has met.
+	stuckLock *keyLock
 	// reserved is nil unless the waiter has requested a reservation. reservedAt is the clock of its grant, or 0.
 	reserved   *keyLock
 	reservedAt uint64
@@ -66,7 +68,10 @@ func (t *Table) Admit(claim *Claim, waiter *Waiter) bool {
 	if t.isAdmitted(claim, waiter) {
 		return true
 	}
-	t.enqueue(t.ensureLock(claim.Key), waiter)
+	lock := t.ensureLock(claim.Key)
+	if t.enqueue(lock, waiter); t.MeetsStuckHolder(claim) {
+		waiter.stuckLock = lock
+	}
 	return false
 }
 
@@ -96,7 +101,9 @@ func (t *Table) AdmitRange(covers func(key string) bool, waiter *Waiter) bool {
 	for key, lock := range t.locks {
 		if len(lock.claims) > 0 && lock.mode != Shared && covers(key) {
 			isAdmitted = false
-			t.enqueue(lock, waiter)
+			if t.enqueue(lock, waiter); lock.stuckCount > 0 {
+				waiter.stuckLock = lock
+			}
 		}
 	}
 	if !isAdmitted && waiter.covers == nil {
@@ -139,6 +146,9 @@ func (t *Table) TakeWounded() (holders []*Holder) {
 // Park makes TakeReady return a queued waiter once its request should try again.
 func (w *Waiter) Park() {
 	t := w.table
+	if w.stuckLock != nil {
+		t.leavePositions(w)
+	}
 	t.clock++
 	w.parkedAt, t.parked = t.clock, append(t.parked, w)
 }
@@ -157,14 +167,19 @@ func (w *Waiter) Leave() {
 		}
 		t.removeIfUnused(lock)
 	}
+	t.endRangeAndReservation(w)
+	w.Owner, w.locks = nil, nil
+}
+
+func (t *Table) endRangeAndReservation(w *Waiter) {
 	if w.reserved != nil {
 		t.endReservation(w)
 	}
 	if w.covers != nil {
 		t.clock++
 		t.ranges, t.rangeLeftAt, t.hasChange = slices.DeleteFunc(t.ranges, func(other *Waiter) bool { return other == w }), t.clock, true
+		w.covers = nil
 	}
-	w.Owner, w.locks, w.covers = nil, nil, nil
 }
 
 // IsQueuedIn is false for a waiter of an earlier term.
@@ -177,6 +192,9 @@ func (t *Table) TakeReady() []*Waiter {
 	}
 	t.hasChange = false
 	ready := t.TakeParked(func(waiter *Waiter) bool {
+		if waiter.stuckLock != nil {
+			return waiter.stuckLock.relaxedAt > waiter.parkedAt
+		}
 		return waiter.reservedAt > waiter.parkedAt || waiter.Acquires && t.rangeLeftAt > waiter.parkedAt ||
 			slices.ContainsFunc(waiter.locks, func(lock *keyLock) bool { return lock.changedAt > waiter.parkedAt })
 	})
@@ -197,7 +215,7 @@ func (t *Table) TakeReady() []*Waiter {
 func (t *Table) TakeParked(isTaken func(*Waiter) bool) (taken []*Waiter) {
 	t.parked = slices.DeleteFunc(t.parked, func(waiter *Waiter) bool {
 		if waiter.IsParked() && isTaken(waiter) {
-			waiter.parkedAt, taken = 0, append(taken, waiter)
+			waiter.parkedAt, waiter.stuckLock, taken = 0, nil, append(taken, waiter)
 		}
 		return !waiter.IsParked()
 	})
