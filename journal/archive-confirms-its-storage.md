@@ -48,6 +48,12 @@ The writer took a successful write for proof of the whole archive, and each read
 Each segment takes four more small reads. An audit lists the snapshots and the log since the newest backup. A removal in a directory is synced, so that a manifest cannot return without its objects.
 The audit sees names and sizes, so only `--check` finds changed bytes. A lost object counts as present until the next audit.
 
+## One directory for all segments
+
+The index of one directory on ext4 holds about 10 million names, which is four months of an archive without `--keep`, and each listing reads all of them. That follows from the code, and was not tried.
+A new archive in a directory now has subdirectories of 100,000 segments. An existing one keeps its paths: a writer of the previous release would create the same number under the other path, and the log would fork.
+So the label selects the paths, and has format version 6, which that writer refuses.
+
 ## Erased values
 
 In a versioned bucket `prune` only adds delete markers. It now says so, and the manual requires the lifecycle rule that it used to forbid. Deleting the versions would defeat the
@@ -56,4 +62,4 @@ reason for versioning, which is that the archive's credentials cannot destroy da
 ## Tests
 
 `TestArchive_ReportsOnlyRestorablePointsAfterEachStorageFault` and its random variant put the storage's faults into the simulation, and restore what the writer reports.
-Also `TestPrune_DeletesNothingIfTheOldestRemainingBackupIsDamaged`, `TestListPointRanges_`, `TestBucket_ReadsAResponseWithoutContentLength` and `TestDirectory_`.
+Also `TestPrune_DeletesNothingIfTheOldestRemainingBackupIsDamaged`, `TestListPointRanges_`, `TestSegments_`, `TestBucket_ReadsAResponseWithoutContentLength` and `TestDirectory_`.

@@ -29,6 +29,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/retry"
@@ -58,6 +59,8 @@ type Archive struct {
 	store    objectstore.Store
 	location string
 	keys     parsedKeys
+	// hasNestedLog is that of the last label that was read.
+	hasNestedLog atomic.Bool
 }
 
 // Open takes an s3:// URL or a directory of fs. It does no I/O there.
@@ -66,8 +69,11 @@ func Open(fs disk.FS, location string, keys Keys) (*Archive, error) {
 	if err != nil {
 		return nil, err
 	}
-	store, err := objectstore.Open(fs, location)
-	return &Archive{store, strings.TrimSuffix(location, "/"), parsed}, err
+	a := &Archive{location: strings.TrimSuffix(location, "/"), keys: parsed}
+	if a.store, err = objectstore.Open(fs, location); !objectstore.IsURL(location) {
+		a.store = nestedStore{a.store, &a.hasNestedLog}
+	}
+	return a, err
 }
 
 // IsEncrypted reports whether the objects that a writes are encrypted.
@@ -87,6 +93,8 @@ type Label struct {
 	ArchiveID  uint64   `json:"archive_id,string"`
 	ClusterID  uint64   `json:"cluster_id,string"`
 	Recipients []string `json:"recipients,omitempty"`
+	// HasNestedLog selects the paths of a nestedStore. The label then has a format version that earlier writers refuse.
+	HasNestedLog bool `json:"has_nested_log,omitempty"`
 }
 
 // CreateRoot fails unless the location is empty. It ignores the lock, and a temporary file of the label.
@@ -103,14 +111,18 @@ func (a *Archive) CreateRoot(ctx context.Context) error {
 }
 
 // CreateLabel makes an empty location an archive of a cluster, or returns the label of that archive.
-func (a *Archive) CreateLabel(ctx context.Context, clusterID uint64) (*Label, error) {
+func (a *Archive) CreateLabel(ctx context.Context, clusterID uint64, formatVersion uint32) (*Label, error) {
 	label, err := a.ReadLabel(ctx, clusterID)
 	if !errors.Is(err, os.ErrNotExist) {
 		return label, err
 	}
 	if err = a.CreateRoot(ctx); err == nil {
 		label = &Label{ArchiveID: max(rand.Uint64(), 1), ClusterID: clusterID, Recipients: a.keys.publicKeys}
-		err = a.createJSON(ctx, labelName, FirstFormatVersion, label)
+		version := uint32(FirstFormatVersion)
+		if formatVersion >= nestedFormatVersion && !objectstore.IsURL(a.location) {
+			label.HasNestedLog, version = true, nestedFormatVersion
+		}
+		err = a.createJSON(ctx, labelName, version, label)
 	}
 	// Another process may have created it meanwhile.
 	if label, readErr := a.ReadLabel(ctx, clusterID); !errors.Is(readErr, os.ErrNotExist) || err == nil {
@@ -131,6 +143,8 @@ func (a *Archive) ReadLabel(ctx context.Context, clusterID uint64) (*Label, erro
 	case !slices.Equal(label.Recipients, a.keys.publicKeys):
 		err = fmt.Errorf("%s is encrypted to the public keys %.80q, not %.80q: use the same --encrypt-to, or a new destination",
 			a.location, label.Recipients, a.keys.publicKeys)
+	default:
+		a.hasNestedLog.Store(label.HasNestedLog)
 	}
 	return label, retry.MarkPermanent(err)
 }

@@ -46,7 +46,7 @@ func RunArchive(ctx context.Context, client *cluster.Client, directory Directory
 		return &archiver{client: client, directory: directory, archive: opened, copyOptions: CopyOptions{OnProgress: options.OnProgress}, schedule: &options}
 	}
 	a, logger := newArchiver(), directory.getLogger()
-	if err = a.loadState(ctx, opened.CreateLabel); err == nil {
+	if err = a.loadState(ctx, a.createLabel); err == nil {
 		err = opened.CheckExclusiveCreation(ctx)
 	}
 	if err != nil && ctx.Err() == nil {

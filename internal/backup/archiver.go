@@ -13,6 +13,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/logreader"
 	"github.com/dorellpay/onelog/internal/wakeup"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -66,6 +67,10 @@ type archiver struct {
 	damagedManifest *archive.Manifest
 	// lostSegment is the last segment, if that has no valid header. header is then nil.
 	lostSegment uint64
+}
+
+func (a *archiver) createLabel(ctx context.Context, clusterID uint64) (*archive.Label, error) {
+	return a.archive.CreateLabel(ctx, clusterID, format.GetVersion(a.client.GetTopology()))
 }
 
 // loadState gets the label from openLabel.

@@ -42,7 +42,7 @@ func CopyAtCut(ctx context.Context, client *cluster.Client, directory Directory,
 		return nil, err
 	}
 	a := &archiver{client: client, directory: directory, archive: opened, copyOptions: options}
-	if err := a.loadState(ctx, opened.CreateLabel); err != nil {
+	if err := a.loadState(ctx, a.createLabel); err != nil {
 		return nil, err
 	}
 	if a.manifest != nil {

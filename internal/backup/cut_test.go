@@ -124,7 +124,7 @@ func TestBackup_RefusesTheInterruptedBackupOfAnotherCluster(t *testing.T) {
 	createLabel := func(directory string, clusterID uint64) {
 		opened, err := archive.Open(disk.NewOS(), directory, archive.Keys{})
 		require.NoError(t, err)
-		_, err = opened.CreateLabel(t.Context(), clusterID)
+		_, err = opened.CreateLabel(t.Context(), clusterID, archive.FirstFormatVersion)
 		require.NoError(t, err)
 	}
 	createLabel(directory, 1)

@@ -489,7 +489,7 @@ func TestWriteSnapshot_RefusesEveryLocationButAnArchiveOfItsClusterBelowItsSetti
 		createLabel := func(path string, clusterID uint64) uint64 {
 			opened, err := archive.Open(directory.FS, path, archive.Keys{})
 			require.NoError(s.t, err)
-			label, err := opened.CreateLabel(s.ctx, clusterID)
+			label, err := opened.CreateLabel(s.ctx, clusterID, archive.FirstFormatVersion)
 			require.NoError(s.t, err)
 			return label.ArchiveID
 		}
