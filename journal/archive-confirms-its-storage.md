@@ -48,6 +48,12 @@ The writer took a successful write for proof of the whole archive, and each read
 Each segment takes four more small reads. An audit lists the snapshots and the log since the newest backup. A removal in a directory is synced, so that a manifest cannot return without its objects.
 The audit sees names and sizes, so only `--check` finds changed bytes. A lost object counts as present until the next audit.
 
+## What a check of the fix found
+
+The first audit compared only the names of segments, so a truncated one passed. Each header now has the sum of the sizes before it, and a binary search finds the last segment at which the listing disagrees.
+It also took absence from a listing for a loss, and copied all shards without end where listings lag. It now reads such an object before it counts it as lost.
+`--check` listed points from before a step back of the clock, which `--until` cannot select. It omits them. Selecting them would make the present time choose an old state.
+
 ## One directory for all segments
 
 The index of one directory on ext4 holds about 10 million names, which is four months of an archive without `--keep`, and each listing reads all of them. That follows from the code, and was not tried.

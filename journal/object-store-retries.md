@@ -20,6 +20,8 @@ which also stores a small snapshot in one request instead of three. `stallTransp
 A fixed 2 s is too short: the buffers of two sockets take several MB at once, so on a slow link the end of an upload shows no progress. A fixed 30 s loses that much of an archive
 for each request that hangs. The timeout is twice the longest recent wait, between those bounds. With it the script at 2 MB/s had no aborted upload, against 9 and 10.
 
+Turning off the library's retries also lost its correction of a guessed region, which a check of the fix found. The loop now repeats a first refusal that names a region.
+
 A node gives its first request a short policy, and so refuses after 6 s. The restore of the script then takes 8 s. The command sends a node that has refused no further request in that round.
 
 A process keeps its role's credentials until they expire, and refreshes them in the background. Without any it fails, so a public bucket now needs credentials too.

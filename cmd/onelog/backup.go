@@ -47,13 +47,17 @@ type pointRange struct {
 // maxPointInterval is the longest time between two restore points of one range.
 const maxPointInterval = 5 * time.Second
 
-// listPointRanges joins the points that neither a gap nor more than maxPointInterval separates.
+// listPointRanges joins the points that neither a gap nor more than maxPointInterval separates. It omits those
+// that --until cannot select, because the cluster's clock was later set back to before them.
 func listPointRanges(spans []archive.Span) (ranges []pointRange) {
-	for _, span := range spans {
+	for spanIndex, span := range spans {
 		for index, pointTime := range span.PointTimes {
+			if slices.ContainsFunc(spans[spanIndex+1:], func(later archive.Span) bool { return later.First.CutTime.Before(pointTime) }) {
+				break
+			}
 			followsGap := index == 0 && span.First.FollowsGap && len(ranges) > 0
 			if len(ranges) > 0 && !followsGap {
-				if last := &ranges[len(ranges)-1]; !pointTime.Before(last.LastTime) && pointTime.Sub(last.LastTime) <= maxPointInterval {
+				if last := &ranges[len(ranges)-1]; pointTime.Sub(last.LastTime) <= maxPointInterval {
 					last.LastTime = pointTime
 					continue
 				}

@@ -5,9 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
-	"os"
 	"slices"
+	"sort"
 
 	"golang.org/x/sync/errgroup"
 
@@ -41,8 +42,7 @@ func (a *Archive) FindDamage(ctx context.Context, extent LogExtent, files []Shar
 			previousHeaders[file.FirstSegment-1] = nil
 		}
 	}
-	// missingSegment is the last one that is absent, or 0.
-	missingSegment, err := a.findMissingSegment(ctx, extent)
+	lostSegment, err := a.findLostSegment(ctx, extent)
 	if err != nil {
 		return nil, err
 	}
@@ -54,15 +54,17 @@ func (a *Archive) FindDamage(ctx context.Context, extent LogExtent, files []Shar
 	}
 	damage := make([]error, len(files))
 	for index, file := range files {
-		size, exists := sizes[file.Name]
 		previous := previousHeaders[file.FirstSegment-1]
+		// A listing may lag behind the objects.
+		if size, isListed := sizes[file.Name]; !isListed || size != file.SizeBytes {
+			if damage[index] = a.checkSize(ctx, file); damage[index] != nil && !errors.Is(damage[index], ErrDamaged) {
+				return nil, damage[index]
+			}
+		}
 		switch {
-		case !exists:
-			damage[index] = a.newDamageError(file.Name, os.ErrNotExist)
-		case size != file.SizeBytes:
-			damage[index] = a.newDamageError(file.Name, fmt.Errorf("it has %d bytes, expected %d", size, file.SizeBytes))
-		case file.FirstSegment <= missingSegment:
-			damage[index] = a.newDamageError(getSegmentName(missingSegment), os.ErrNotExist)
+		case damage[index] != nil:
+		case file.FirstSegment <= lostSegment:
+			damage[index] = a.newDamageError(getSegmentName(lostSegment), errors.New("it does not exist, or has not its original size"))
 		case previous == nil && file.FirstSegment != extent.FirstSegment:
 			damage[index] = a.newDamageError(getSegmentName(file.FirstSegment-1), errors.New("it does not exist, or has no valid header"))
 		case previous != nil && (int(file.ShardID) > len(previous.Ranges) || previous.Ranges[file.ShardID-1].LastIndex > file.Index):
@@ -73,17 +75,57 @@ func (a *Archive) FindDamage(ctx context.Context, extent LogExtent, files []Shar
 	return damage, nil
 }
 
-// findMissingSegment returns the last segment of extent that does not exist, or 0.
-func (a *Archive) findMissingSegment(ctx context.Context, extent LogExtent) (uint64, error) {
-	sequences, err := a.listSegments(ctx, extent.FirstSegment, extent.LastSegment)
-	expected := extent.LastSegment
-	for ; len(sequences) > 0 && sequences[len(sequences)-1] == expected; expected-- {
-		sequences = sequences[:len(sequences)-1]
+// findLostSegment returns the last segment of extent that is absent or has another size than its writer's, or 0.
+func (a *Archive) findLostSegment(ctx context.Context, extent LogExtent) (lostSegment uint64, _ error) {
+	sizes, err := a.listSegments(ctx, extent.FirstSegment, extent.LastSegment)
+	// readHeader returns nil for damage, and after an error.
+	readHeader := func(sequence uint64) *nodev1.SegmentHeader {
+		if err == nil {
+			header, readErr := a.ReadHeader(ctx, extent.ArchiveID, sequence)
+			if readErr == nil {
+				return header
+			} else if !errors.Is(readErr, ErrDamaged) {
+				err = readErr
+			}
+		}
+		return nil
 	}
-	if expected < extent.FirstSegment {
-		return 0, err
+	// totalSizes[i] is the size of the last i+1 segments.
+	var totalSizes []uint64
+	for sequence, totalSize := extent.LastSegment, uint64(0); sequence >= max(extent.FirstSegment, 1); sequence-- {
+		size := sizes[sequence]
+		if size == 0 {
+			// A listing may lag behind the objects.
+			if size = readHeader(sequence).GetSizeBytes(); size == 0 {
+				lostSegment = sequence
+				break
+			}
+		}
+		totalSize += size
+		totalSizes = append(totalSizes, totalSize)
 	}
-	return expected, err
+	last := readHeader(extent.LastSegment)
+	if last == nil {
+		return extent.LastSegment, err
+	}
+	isDamagedFrom := func(index int) bool {
+		header := readHeader(extent.LastSegment - uint64(index))
+		return header == nil || totalSizes[index] != last.CountedBytes+last.SizeBytes-header.CountedBytes
+	}
+	if count := min(len(totalSizes), int(last.Sequence-cmp.Or(last.CountedSequence, last.Sequence)+1)); count > 0 && isDamagedFrom(count-1) {
+		lostSegment = extent.LastSegment - uint64(sort.Search(count-1, isDamagedFrom))
+	}
+	return lostSegment, err
+}
+
+// checkSize reads the last byte of a snapshot.
+func (a *Archive) checkSize(ctx context.Context, file ShardFile) error {
+	return a.readObject(ctx, file.Name, byteRange{max(int64(file.SizeBytes), 1) - 1, 2}, func(input io.Reader) error {
+		if data, err := io.ReadAll(input); err != nil || len(data) != 1 {
+			return cmp.Or(err, fmt.Errorf("it does not have the expected %d bytes", file.SizeBytes))
+		}
+		return nil
+	})
 }
 
 // readHeaders sets the values of headers, whose keys are sequence numbers, to nil for damage.
@@ -143,9 +185,17 @@ func (a *Archive) CheckNewestManifest(ctx context.Context, manifest *Manifest) e
 	return err
 }
 
+// CheckStoredManifest reads manifest again. It accepts nil.
+func (a *Archive) CheckStoredManifest(ctx context.Context, manifest *Manifest) (err error) {
+	if manifest != nil {
+		_, err = a.ReadManifest(ctx, manifest.name)
+	}
+	return err
+}
+
 // ConfirmSnapshot fails unless this process finds a new snapshot beside the label.
 func (a *Archive) ConfirmSnapshot(ctx context.Context, archiveID uint64, file ShardFile) error {
-	if err := a.checkExistence(ctx, file.Name); err != nil {
+	if err := a.checkSize(ctx, file); err != nil {
 		return err
 	}
 	return a.checkLabel(ctx, archiveID)

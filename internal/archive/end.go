@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"slices"
 
@@ -32,8 +33,8 @@ func (a *Archive) writeEndMarker(ctx context.Context, archiveID, sequence uint64
 
 // FindHeaderBefore returns the last valid header before a segment, or nil.
 func (a *Archive) FindHeaderBefore(ctx context.Context, archiveID, sequence uint64) (*nodev1.SegmentHeader, error) {
-	sequences, err := a.listSegments(ctx, 1, sequence)
-	for _, previous := range slices.Backward(sequences) {
+	sizes, err := a.listSegments(ctx, 1, sequence)
+	for _, previous := range slices.Backward(slices.Sorted(maps.Keys(sizes))) {
 		if header, err := a.ReadHeader(ctx, archiveID, previous); !errors.Is(err, ErrDamaged) {
 			return header, err
 		}

@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -41,7 +43,7 @@ func TestSegments_AreSpreadOverDirectoriesOnlyIfTheLabelSaysSo(t *testing.T) {
 			for end := start; end < len(sequences); end++ {
 				actual, err := reader.listSegments(ctx, sequences[start], sequences[end])
 				require.NoError(t, err)
-				require.Equal(t, sequences[start:end+1], actual)
+				require.Equal(t, sequences[start:end+1], slices.Sorted(maps.Keys(actual)))
 			}
 		}
 
@@ -51,7 +53,7 @@ func TestSegments_AreSpreadOverDirectoriesOnlyIfTheLabelSaysSo(t *testing.T) {
 		require.Equal(t, len(sequences)-1, result.ObjectCount)
 		actual, err := reader.listSegments(ctx, 1, 0)
 		require.NoError(t, err)
-		require.Equal(t, []uint64{200_000}, actual)
+		require.Equal(t, []uint64{200_000}, slices.Sorted(maps.Keys(actual)))
 		require.NoDirExists(t, filepath.Join(directory, nestedPrefix, "0000001"))
 	}
 }

@@ -1,7 +1,9 @@
 package archive
 
 import (
+	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/storage/objectstore"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -21,8 +24,11 @@ type testArchive struct {
 
 func newTestArchive(t *testing.T, segmentCount uint64) testArchive {
 	opened := openArchive(t, t.TempDir(), Keys{})
+	var previous *nodev1.SegmentHeader
 	for sequence := uint64(1); sequence <= segmentCount; sequence++ {
 		header := &nodev1.SegmentHeader{Sequence: sequence, Ranges: []*nodev1.LogRange{{StartSegment: 1, LastIndex: sequence}}}
+		CountPrevious(header, previous)
+		previous = header
 		data, err := opened.EncodeSegment(t.Context(), Segment{Header: header, Body: &nodev1.SegmentBody{}})
 		require.NoError(t, err)
 		require.NoError(t, opened.CreateSegment(t.Context(), sequence, data))
@@ -61,6 +67,41 @@ func TestPrune_KeepsEverySnapshotThatAFurtherManifestCanName(t *testing.T) {
 	require.NoError(t, opened.CreateManifest(ctx, newManifest(16, next), second))
 }
 
+// laggingStore lists no object.
+type laggingStore struct{ objectstore.Store }
+
+func (laggingStore) List(context.Context, string, objectstore.NameRange) ([]objectstore.Object, error) {
+	return nil, nil
+}
+
+func TestFindDamage_NamesOnlyTheSnapshotsBeforeALostSegment(t *testing.T) {
+	const segmentCount = 9
+	for lostSegment := uint64(2); lostSegment <= segmentCount; lostSegment++ {
+		for _, size := range []int64{0, 3, 1000} {
+			opened, extent := newTestArchive(t, segmentCount), LogExtent{FirstSegment: 2, LastSegment: segmentCount}
+			var files []ShardFile
+			for firstSegment := uint64(2); firstSegment <= segmentCount; firstSegment++ {
+				files = append(files, opened.createSnapshot(firstSegment))
+			}
+			lagging := openArchive(t, opened.location, Keys{})
+			lagging.store = laggingStore{lagging.store}
+			damage, err := lagging.FindDamage(t.Context(), extent, files)
+			require.NoError(t, errors.Join(append(damage, err)...))
+
+			require.NoError(t, os.Truncate(filepath.Join(opened.location, getSegmentName(lostSegment)), size))
+			damage, err = opened.FindDamage(t.Context(), extent, files)
+			require.NoError(t, err)
+			for index, file := range files {
+				if file.FirstSegment <= lostSegment {
+					require.ErrorContains(t, damage[index], getSegmentName(lostSegment), "size %d", size)
+				} else if file.FirstSegment > lostSegment+1 {
+					require.NoError(t, damage[index], "size %d", size)
+				}
+			}
+		}
+	}
+}
+
 func TestPrune_DeletesNothingIfTheOldestRemainingBackupIsDamaged(t *testing.T) {
 	for name, test := range map[string]struct {
 		damage func(directory string, file *ShardFile) error
@@ -73,6 +114,9 @@ func TestPrune_DeletesNothingIfTheOldestRemainingBackupIsDamaged(t *testing.T) {
 		}},
 		"absent_segment": {damage: func(directory string, _ *ShardFile) error {
 			return os.Remove(filepath.Join(directory, getSegmentName(7)))
+		}},
+		"longer_segment": {damage: func(directory string, _ *ShardFile) error {
+			return os.Truncate(filepath.Join(directory, getSegmentName(7)), 1000)
 		}},
 		"snapshot_of_lost_log": {damage: func(_ string, file *ShardFile) error {
 			file.Index--

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
 	"slices"
 
@@ -43,7 +44,7 @@ type Segment struct {
 	Body   *nodev1.SegmentBody
 }
 
-// EncodeSegment returns the size of the header, the header in an envelope, and the blocks. It sets the header's Blocks.
+// EncodeSegment returns the size of the header, the header in an envelope, and the blocks. It sets the header's Blocks and SizeBytes.
 // A block has consecutive shards, as a node of a new cluster does. So such a node reads only about its share of the log.
 func (a *Archive) EncodeSegment(ctx context.Context, segment Segment) ([]byte, error) {
 	var bodies []*nodev1.SegmentBody
@@ -70,9 +71,19 @@ func (a *Archive) EncodeSegment(ctx context.Context, segment Segment) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
+	segment.Header.SizeBytes = 0
 	header, err := segment.Header.MarshalVT()
 	header = disk.EncodeFile(FirstFormatVersion, s2.Encode(nil, header))
-	return slices.Concat(append([][]byte{binary.LittleEndian.AppendUint32(nil, uint32(len(header))), header}, blocks...)...), err
+	data := slices.Concat(append([][]byte{binary.LittleEndian.AppendUint32(nil, uint32(len(header))), header}, blocks...)...)
+	segment.Header.SizeBytes = uint64(len(data))
+	return data, err
+}
+
+// CountPrevious continues the sum of sizes of previous in header. It begins a new one after nil, and after a segment of release 992f56b7.
+func CountPrevious(header, previous *nodev1.SegmentHeader) {
+	if header.CountedSequence = header.Sequence; previous.GetCountedSequence() != 0 {
+		header.CountedSequence, header.CountedBytes = previous.CountedSequence, previous.CountedBytes+previous.SizeBytes
+	}
 }
 
 func (a *Archive) encodeBlock(compressor *zstd.Encoder, body *nodev1.SegmentBody) ([]byte, error) {
@@ -93,26 +104,27 @@ func (a *Archive) CreateSegment(ctx context.Context, sequence uint64, data []byt
 	return a.createObject(ctx, getSegmentName(sequence), data)
 }
 
-// listSegments returns the ascending numbers of the segments from first to last, or with a last of 0 to the end.
-func (a *Archive) listSegments(ctx context.Context, first, last uint64) (sequences []uint64, _ error) {
+// listSegments returns the sizes of the segments from first to last, or with a last of 0 to the end.
+func (a *Archive) listSegments(ctx context.Context, first, last uint64) (map[uint64]uint64, error) {
 	// The suffix skips the temporary files of the previous segment.
 	names := objectstore.NameRange{StartAfter: getSegmentName(max(first, 1)-1) + "~"}
 	if last != 0 {
 		names.EndBefore = getSegmentName(last) + "."
 	}
 	objects, err := a.store.List(ctx, segmentPrefix, names)
+	sizes := make(map[uint64]uint64, len(objects))
 	for _, object := range objects {
 		if match := segmentObjectPattern.FindStringSubmatch(object.Name); match != nil && match[0] == object.Name {
-			sequences = append(sequences, parseSequence(match[1]))
+			sizes[parseSequence(match[1])] = uint64(object.SizeBytes)
 		}
 	}
-	return sequences, err
+	return sizes, err
 }
 
 // FindLastSegment returns the highest sequence number, and at least minSequence.
 func (a *Archive) FindLastSegment(ctx context.Context, minSequence uint64) (uint64, error) {
-	sequences, err := a.listSegments(ctx, minSequence+1, 0)
-	return slices.Max(append(sequences, minSequence)), err
+	sizes, err := a.listSegments(ctx, minSequence+1, 0)
+	return slices.Max(slices.AppendSeq([]uint64{minSequence}, maps.Keys(sizes))), err
 }
 
 // readHeader also returns the offset of the first block.
@@ -148,6 +160,10 @@ func (a *Archive) readHeader(ctx context.Context, archiveID, sequence uint64) (_
 	}
 	if err != nil {
 		return header, 0, a.newDamageError(name, err)
+	}
+	header.SizeBytes = uint64(endOffset)
+	for _, block := range header.Blocks {
+		header.SizeBytes += block.SizeBytes
 	}
 	return header, endOffset, nil
 }

@@ -163,10 +163,10 @@ func (a *archiver) beginLog(ctx context.Context) error {
 	for _, position := range cut.Positions[1:] {
 		header.Ranges = append(header.Ranges, newLogRange(position, header.Sequence))
 	}
-	a.header = header
 	if err := a.createSegment(ctx, archive.Segment{Header: header, Body: &nodev1.SegmentBody{}}); err != nil {
 		return err
 	}
+	a.header = header
 	return a.archive.ConfirmSegments(ctx, a.manifest, header)
 }
 
@@ -177,6 +177,7 @@ func copyPoint(target, source *nodev1.SegmentHeader) {
 
 func (a *archiver) createSegment(ctx context.Context, segment archive.Segment) error {
 	segment.Header.WriterId = a.writerID
+	archive.CountPrevious(segment.Header, a.header)
 	data, err := a.archive.EncodeSegment(ctx, segment)
 	if err != nil {
 		return err

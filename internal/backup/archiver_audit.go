@@ -42,6 +42,7 @@ func (a *archiver) auditObjects(ctx context.Context) error {
 		_, err = a.archive.ReadLabel(ctx, a.label.ClusterID)
 		err = cmp.Or(err, a.archive.CheckNewestManifest(ctx, manifest))
 	}
+	err = cmp.Or(err, a.archive.CheckStoredManifest(ctx, manifest))
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.manifest != manifest {

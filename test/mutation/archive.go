@@ -72,7 +72,7 @@ var archiveMutations = []mutation{
 	},
 	{
 		name:         "archive_ignores_missing_segment",
-		replacements: []replacement{{"internal/archive/check.go", "case file.FirstSegment <= missingSegment:", "case false:"}},
+		replacements: []replacement{{"internal/archive/check.go", "case file.FirstSegment <= lostSegment:", "case false && lostSegment > 0:"}},
 		tests:        storageFaultTest,
 	},
 	{

@@ -181,7 +181,8 @@ func TestBucket_RepeatsEveryRequestButARefusedOne(t *testing.T) {
 		code        string
 		statusCode  int
 		isPermanent bool
-	}{{"NoSuchKey", 404, true}, {"NoSuchBucket", 404, true}, {"AccessDenied", 403, true}, {"ConditionalRequestConflict", 409, false}, {"SlowDown", 503, false}} {
+	}{{"NoSuchKey", 404, true}, {"NoSuchBucket", 404, true}, {"AccessDenied", 403, true}, {"ConditionalRequestConflict", 409, false}, {"SlowDown", 503, false},
+		{"Throttling", 400, false}} {
 		var requestCount atomic.Int64
 		store := openMockBucket(t, func(w http.ResponseWriter, _ *http.Request) {
 			requestCount.Add(1)

@@ -21,6 +21,12 @@ import (
 // defaultRetryTimeout applies under a context without a retry.Policy.
 const defaultRetryTimeout = time.Minute
 
+// These codes come with a status of 4xx.
+var (
+	transientCodes = []string{"RequestTimeout", "ExpiredToken", "ExpiredTokenException", "Throttling", "ThrottlingException", "RequestLimitExceeded", "RequestThrottled", "SlowDown"}
+	regionCodes    = []string{minio.AuthorizationHeaderMalformed, minio.InvalidRegion, minio.AccessDenied}
+)
+
 type bucketStore struct {
 	client         *minio.Core
 	bucket, prefix string
@@ -36,7 +42,7 @@ func openBucket(location string) (Store, error) {
 }
 
 // convertError names the object, and marks a refusal as permanent.
-func (b *bucketStore) convertError(operation, name string, err error) error {
+func (b *bucketStore) convertError(operation, name string, err error, isFirstAttempt bool) error {
 	if err == nil {
 		return nil
 	}
@@ -50,7 +56,8 @@ func (b *bucketStore) convertError(operation, name string, err error) error {
 		err = fmt.Errorf("%w (check AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and the bucket's policy)", err)
 	}
 	err = fmt.Errorf("%s %s%s/%s%s: %w", operation, s3Scheme, b.bucket, b.prefix, name, err)
-	isTransient := response.Code == "RequestTimeout" ||
+	// The client has corrected its guess of the region if the first response names one.
+	isTransient := slices.Contains(transientCodes, response.Code) || isFirstAttempt && response.Region != "" && slices.Contains(regionCodes, response.Code) ||
 		slices.Contains([]int{http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests}, response.StatusCode)
 	if response.StatusCode/100 == 4 && !isTransient || response.StatusCode/100 == 3 || response.StatusCode == http.StatusNotImplemented {
 		return retry.MarkPermanent(err)
@@ -62,7 +69,11 @@ func (b *bucketStore) convertError(operation, name string, err error) error {
 func (b *bucketStore) sendRequest(ctx context.Context, operation, name string, attempt func() error) error {
 	policy := retry.GetPolicy(ctx)
 	policy.Timeout = cmp.Or(policy.Timeout, defaultRetryTimeout)
-	return retry.MarkPermanent(retry.RunWithPolicy(retry.WithPolicy(ctx, policy), func() error { return b.convertError(operation, name, attempt()) }))
+	attemptCount := 0
+	return retry.MarkPermanent(retry.RunWithPolicy(retry.WithPolicy(ctx, policy), func() error {
+		attemptCount++
+		return b.convertError(operation, name, attempt(), attemptCount == 1)
+	}))
 }
 
 func (b *bucketStore) CreateRoot() error { return nil }

@@ -52,6 +52,26 @@ func TestBucket_RefusesAServerThatIgnoresIfNoneMatch(t *testing.T) {
 	require.ErrorContains(t, store.CheckExclusiveCreation(t.Context(), "name"), "ignores If-None-Match")
 }
 
+func TestBucket_FollowsTheCorrectionOfItsGuessedRegion(t *testing.T) {
+	openMockBucket(t, func(w http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Has("location") {
+			writeFailure(w, http.StatusForbidden, "AccessDenied")
+		} else if !strings.Contains(request.Header.Get("Authorization"), "/eu-west-1/") {
+			w.WriteHeader(http.StatusBadRequest)
+			fmt.Fprint(w, "<Error><Code>AuthorizationHeaderMalformed</Code><Region>eu-west-1</Region></Error>")
+		}
+	})
+	t.Setenv("AWS_DEFAULT_REGION", "")
+	for region, isAccepted := range map[string]bool{"": true, "other": false} {
+		t.Setenv("AWS_REGION", region)
+		store, err := objectstore.Open(nil, "s3://bucket/prefix")
+		require.NoError(t, err)
+		err = store.Replace(t.Context(), "name", nil)
+		require.Equal(t, isAccepted, err == nil, err)
+		require.NotErrorIs(t, err, context.DeadlineExceeded)
+	}
+}
+
 // Each distinct request is throttled several times, and the reply to the completion of the upload is lost.
 func TestBucket_RepeatsOnlyTheRequestThatHasFailed(t *testing.T) {
 	const failureCount, objectSize = 5, 17 << 20

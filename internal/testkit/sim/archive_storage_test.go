@@ -181,6 +181,12 @@ var storageFaults = []struct {
 		point := r.findNewestPoint()
 		r.removeObject(fmt.Sprintf("log/%012d", point.GetFirstSegment()+r.random.Uint64N(point.LastSegment-point.GetFirstSegment())))
 	}},
+	{"segment_truncated", true, func(r *storageFaultRun) {
+		name := path.Join(r.directory.Path, fmt.Sprintf("log/%012d", r.findNewestPoint().LastSegment-r.random.Uint64N(2)))
+		info, err := r.directory.FS.Stat(name)
+		require.NoError(r.t, err)
+		require.NoError(r.t, r.directory.FS.Truncate(name, pickOne(r.random, 0, info.Size()-1)))
+	}},
 	{"snapshot_lost", true, func(r *storageFaultRun) { r.removeObject(pickOne(r.random, r.findNewestPoint().Shards...).Name) }},
 	{"snapshot_of_lost_log", true, func(r *storageFaultRun) {
 		// It is the one that an interrupted backup leaves, if the log after it is lost and written again with more entries.

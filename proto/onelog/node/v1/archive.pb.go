@@ -321,8 +321,13 @@ type SegmentHeader struct {
 	WriterId uint64 `protobuf:"fixed64,9,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
 	// The cluster's replicas per shard at the newest restore point.
 	PointReplicaCount uint32 `protobuf:"varint,10,opt,name=point_replica_count,json=pointReplicaCount,proto3" json:"point_replica_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The segments from counted_sequence up to the previous one have counted_bytes, so a listing shows a truncated one.
+	CountedSequence uint64 `protobuf:"varint,11,opt,name=counted_sequence,json=countedSequence,proto3" json:"counted_sequence,omitempty"`
+	CountedBytes    uint64 `protobuf:"varint,12,opt,name=counted_bytes,json=countedBytes,proto3" json:"counted_bytes,omitempty"`
+	// The size of this segment. It is not stored, and is set after the header is encoded or decoded.
+	SizeBytes     uint64 `protobuf:"varint,13,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SegmentHeader) Reset() {
@@ -421,6 +426,27 @@ func (x *SegmentHeader) GetWriterId() uint64 {
 func (x *SegmentHeader) GetPointReplicaCount() uint32 {
 	if x != nil {
 		return x.PointReplicaCount
+	}
+	return 0
+}
+
+func (x *SegmentHeader) GetCountedSequence() uint64 {
+	if x != nil {
+		return x.CountedSequence
+	}
+	return 0
+}
+
+func (x *SegmentHeader) GetCountedBytes() uint64 {
+	if x != nil {
+		return x.CountedBytes
+	}
+	return 0
+}
+
+func (x *SegmentHeader) GetSizeBytes() uint64 {
+	if x != nil {
+		return x.SizeBytes
 	}
 	return 0
 }
@@ -766,7 +792,7 @@ const file_onelog_node_v1_archive_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1d\n" +
 	"\n" +
 	"shard_file\x18\x02 \x01(\fR\tshardFile\x12*\n" +
-	"\x11finished_shard_id\x18\x03 \x01(\rR\x0ffinishedShardId\"\xa0\x03\n" +
+	"\x11finished_shard_id\x18\x03 \x01(\rR\x0ffinishedShardId\"\x8f\x04\n" +
 	"\rSegmentHeader\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\x06R\tarchiveId\x12\x1a\n" +
@@ -779,7 +805,11 @@ const file_onelog_node_v1_archive_proto_rawDesc = "" +
 	"\vends_at_cut\x18\b \x01(\bR\tendsAtCut\x12\x1b\n" +
 	"\twriter_id\x18\t \x01(\x06R\bwriterId\x12.\n" +
 	"\x13point_replica_count\x18\n" +
-	" \x01(\rR\x11pointReplicaCount\"i\n" +
+	" \x01(\rR\x11pointReplicaCount\x12)\n" +
+	"\x10counted_sequence\x18\v \x01(\x04R\x0fcountedSequence\x12#\n" +
+	"\rcounted_bytes\x18\f \x01(\x04R\fcountedBytes\x12\x1d\n" +
+	"\n" +
+	"size_bytes\x18\r \x01(\x04R\tsizeBytes\"i\n" +
 	"\fSegmentBlock\x12\"\n" +
 	"\rlast_shard_id\x18\x01 \x01(\rR\vlastShardId\x12\x1d\n" +
 	"\n" +

@@ -154,6 +154,9 @@ func (m *SegmentHeader) CloneVT() *SegmentHeader {
 	r.EndsAtCut = m.EndsAtCut
 	r.WriterId = m.WriterId
 	r.PointReplicaCount = m.PointReplicaCount
+	r.CountedSequence = m.CountedSequence
+	r.CountedBytes = m.CountedBytes
+	r.SizeBytes = m.SizeBytes
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*LogRange, len(rhs))
 		for k, v := range rhs {
@@ -482,6 +485,15 @@ func (this *SegmentHeader) EqualVT(that *SegmentHeader) bool {
 		return false
 	}
 	if this.PointReplicaCount != that.PointReplicaCount {
+		return false
+	}
+	if this.CountedSequence != that.CountedSequence {
+		return false
+	}
+	if this.CountedBytes != that.CountedBytes {
+		return false
+	}
+	if this.SizeBytes != that.SizeBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -939,6 +951,21 @@ func (m *SegmentHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SizeBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SizeBytes))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.CountedBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountedBytes))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.CountedSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CountedSequence))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.PointReplicaCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PointReplicaCount))
 		i--
@@ -1393,6 +1420,15 @@ func (m *SegmentHeader) SizeVT() (n int) {
 	}
 	if m.PointReplicaCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PointReplicaCount))
+	}
+	if m.CountedSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CountedSequence))
+	}
+	if m.CountedBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CountedBytes))
+	}
+	if m.SizeBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SizeBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2488,6 +2524,63 @@ func (m *SegmentHeader) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PointReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountedSequence", wireType)
+			}
+			m.CountedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CountedSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountedBytes", wireType)
+			}
+			m.CountedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CountedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SizeBytes", wireType)
+			}
+			m.SizeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SizeBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4015,6 +4108,63 @@ func (m *SegmentHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PointReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountedSequence", wireType)
+			}
+			m.CountedSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CountedSequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountedBytes", wireType)
+			}
+			m.CountedBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CountedBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SizeBytes", wireType)
+			}
+			m.SizeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SizeBytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
