@@ -19,7 +19,6 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/format"
-	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
@@ -162,27 +161,4 @@ func TestRestore_RefusesDamagedBackupAndLeavesNodesEmpty(t *testing.T) {
 	empty.RequireFailure("replica count 3 exceeds node count 1", "restore", later, "--replicas", "3")
 	empty.RequireSuccess("restore", later)
 	require.Contains(t, empty.RequireSuccess("get", "key"), "value")
-}
-
-func TestStreamRecords_VisitsEachKeyOnceWhenLeaderDies(t *testing.T) {
-	t.Parallel()
-	// The rate keeps the stream from fitting into buffers before the leader dies.
-	c := clustertest.Start(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3, ShardCount: 1, ServerArguments: []string{"--snapshot-rate", "4MiB"}})
-	expected := putLargeValues(t, c.NewClient(), 24)
-	leaderID, admin := c.WaitHealthy().Shards[1].LeaderNodeID, connectAdmin(t, c)
-	var visited []string
-	requireCounter := func(lastVersion uint64) error {
-		require.EqualValues(t, len(expected), lastVersion)
-		return nil
-	}
-	require.NoError(t, backup.StreamRecords(devtest.NewContext(t), admin, 1, requireCounter, func(kind keyspace.Kind, key []byte, record keyspace.Record) error {
-		require.Equal(t, keyspace.KindData, kind)
-		require.Equal(t, byte(len(visited)), record.Value[0])
-		visited = append(visited, string(key))
-		return c.Kill(leaderID)
-	}))
-	require.Equal(t, expected, visited)
-
-	failure := errors.New("output is full")
-	require.ErrorIs(t, backup.StreamRecords(devtest.NewContext(t), admin, 1, requireCounter, func(keyspace.Kind, []byte, keyspace.Record) error { return failure }), failure)
 }

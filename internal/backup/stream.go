@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -31,36 +30,9 @@ func (p *transferProgress) finishAttempt(err error) error {
 	return err
 }
 
-// StreamRecords reads a linearizable snapshot of one shard from its leader, and
-// visits the live records in engine key order. The arguments of visit are valid
-// during the call only, and its error ends the stream. Every expiry is a deadline time.
-//
-// If the stream breaks, it continues after the last visited key in a newer
-// snapshot. So each key is visited at most once, and every key that exists
-// throughout the call is visited. visitCounter receives each snapshot's highest
-// version, deleted records included, before that snapshot's records.
-func StreamRecords(ctx context.Context, client *cluster.Client, shardID uint32, visitCounter func(lastVersion uint64) error,
-	visit func(kind keyspace.Kind, key []byte, record keyspace.Record) error,
-) error {
-	visitor := &recordVisitor{visitCounter: visitCounter, visit: visit}
-	return client.CallLeader(ctx, shardID, func(address string) error {
-		startKey := string(visitor.lastKey)
-		status, err := client.GetStatus(ctx, address, true)
-		if err != nil {
-			return err
-		}
-		visitor.clusterTime = status.ClusterTimeMs
-		err = readShard(ctx, client, address, &nodev1.ShardRequest{ShardId: shardID}, func(receive snapshot.ReceiveFunc) error {
-			return visitor.readStream(ctx, receive)
-		})
-		if string(visitor.lastKey) != startKey {
-			return cluster.MarkProgress(err)
-		}
-		return err
-	})
-}
-
-// VisitRecords is StreamRecords for a shard of a restore point.
+// VisitRecords visits the live records of one shard of a restore point in engine key order. The arguments of visit are valid
+// during the call only, and its error ends the stream. Every expiry is a deadline time. visitCounter first receives the
+// shard's highest version, deleted records included.
 func VisitRecords(ctx context.Context, source *archive.Source, shardID uint32, visitCounter func(lastVersion uint64) error,
 	visit func(kind keyspace.Kind, key []byte, record keyspace.Record) error,
 ) error {
@@ -68,12 +40,11 @@ func VisitRecords(ctx context.Context, source *archive.Source, shardID uint32, v
 	return source.ReadShard(ctx, shardID, func(receive snapshot.ReceiveFunc) error { return visitor.readStream(ctx, receive) })
 }
 
-// recordVisitor decodes the records of one shard's snapshots, and skips the keys up to the last one that it has visited.
+// recordVisitor decodes the records of one shard's snapshot.
 type recordVisitor struct {
 	clusterTime  uint64
 	visitCounter func(lastVersion uint64) error
 	visit        func(kind keyspace.Kind, key []byte, record keyspace.Record) error
-	lastKey      []byte
 }
 
 func (v *recordVisitor) readStream(ctx context.Context, receive snapshot.ReceiveFunc) error {
@@ -86,10 +57,6 @@ func (v *recordVisitor) readStream(ctx context.Context, receive snapshot.Receive
 		return retry.MarkPermanent(v.visitCounter(state.LastVersion))
 	}
 	_, err := snapshot.Read(ctx, snapshot.ObserveState(receive, visitState), nil, func(key, encoded []byte) error {
-		if bytes.Compare(key, v.lastKey) <= 0 {
-			return nil
-		}
-		v.lastKey = append(v.lastKey[:0], key...)
 		record, err := keyspace.DecodeRecord(encoded)
 		if err == nil && len(key) < keyspace.PrefixSize {
 			err = fmt.Errorf("engine key %q is shorter than its prefix", key)

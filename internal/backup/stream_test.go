@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
@@ -27,27 +26,8 @@ func fillShard(t *testing.T, node *clustertest.SimulatedNode, count int) (shardI
 	return keyspace.GetShard(keyspace.GetSlot([]byte("large")), uint32(len(node.Admin.GetTopology().Shards)-1))
 }
 
-func ignoreCounter(uint64) error { return nil }
-
-// A node ends a stream that is blocked for 10 s, as it is in a pipe to a slow import.
-func TestStreamRecords_FinishesWhenItsConsumerStallsRepeatedly(t *testing.T) {
-	const recordCount = 96
-	synctest.Test(t, func(t *testing.T) {
-		node, visitedCount := clustertest.StartSimulatedNode(t, 1), 0
-		require.NoError(t, backup.StreamRecords(t.Context(), node.Admin, fillShard(t, node, recordCount), ignoreCounter,
-			func(_ keyspace.Kind, key []byte, _ keyspace.Record) error {
-				require.Equal(t, fmt.Sprintf("{large}/%03d", visitedCount), string(key))
-				if visitedCount++; visitedCount%4 == 0 {
-					time.Sleep(11 * time.Second)
-				}
-				return nil
-			}))
-		require.Equal(t, recordCount, visitedCount)
-	})
-}
-
 // A checksum needs a send slot, as the snapshot for a repair does.
-func TestStreamRecords_LeavesASendSlotOfTheNodeFree(t *testing.T) {
+func TestReadShard_LeavesASendSlotOfTheNodeFree(t *testing.T) {
 	const streamCount = 6
 	synctest.Test(t, func(t *testing.T) {
 		node := clustertest.StartSimulatedNode(t, 1)
@@ -56,7 +36,7 @@ func TestStreamRecords_LeavesASendSlotOfTheNodeFree(t *testing.T) {
 		defer streams.Wait()
 		for range streamCount {
 			streams.Go(func() {
-				assert.NoError(t, backup.StreamRecords(t.Context(), node.Admin, shardID, ignoreCounter, func(keyspace.Kind, []byte, keyspace.Record) error {
+				assert.NoError(t, clustertest.ReadRecords(t.Context(), node.Admin, shardID, func(keyspace.Kind, []byte, keyspace.Record) error {
 					time.Sleep(time.Second)
 					return nil
 				}))

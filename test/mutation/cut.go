@@ -45,7 +45,7 @@ var cutMutations = []mutation{
 	{
 		name:         "reader_keeps_a_failing_publisher",
 		replacements: []replacement{{"internal/logreader/watcher.go", "w.failureCount == maxFailureCount", "false"}},
-		tests:        []testName{{"internal/testkit/sim", "TestArchive_LeavesAPublisherThatIsCutOffFromItsPeersAndReturnsToIt"}},
+		tests:        []testName{{"internal/testkit/sim", "TestLogReader_LeavesAPublisherThatIsCutOffFromItsPeers"}},
 	},
 	{
 		name:         "reader_keeps_a_later_publisher",

@@ -66,8 +66,8 @@ var exactlyOnceMutations = []mutation{
 	},
 	{
 		name:         "export_counts_unlogged_time",
-		replacements: []replacement{{"internal/backup/stream.go", "visitor.clusterTime = status.ClusterTimeMs", "_ = status"}},
-		tests:        []testName{{"internal/testkit/sim", "TestStreamRecords_KeepsTheRetentionOfAShardThatTakesNoWrites"}},
+		replacements: []replacement{{"internal/backup/stream.go", "clusterTime: uint64(max(source.Point.CutTime.UnixMilli(), 0)), ", ""}},
+		tests:        []testName{{"internal/testkit/sim", "TestExport_KeepsTheRetentionOfAShardThatTakesNoWrites"}},
 	},
 	{
 		name:         "relayed_request_is_relayed_again",

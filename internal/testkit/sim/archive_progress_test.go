@@ -111,21 +111,38 @@ func TestArchive_HasARecentPointWithLeadersInDistantRegions(t *testing.T) {
 	})
 }
 
-// The reader takes no cuts itself, so it shows the delay of the publishers.
+// startCutReader reports the cuts of a reader as restore points. It takes none itself, so it shows the delay of the publishers.
+func (s *simulation) startCutReader(admin *cluster.Client) *archiveRun {
+	start, err := logreader.TakeCut(s.ctx, admin)
+	require.NoError(s.t, err)
+	reader, run := logreader.Open(s.ctx, admin, logreader.Options{ReaderID: 1, Positions: start.Positions}), &archiveRun{simulation: s}
+	run.stop = runInBackground(s.ctx, func(ctx context.Context) {
+		defer reader.Close()
+		for batch, err := reader.Read(ctx); err == nil; batch, err = reader.Read(ctx) {
+			if batch.Cut != nil {
+				run.pointTimeMs.Store(int64(batch.Cut.ClusterTimeMs))
+			}
+		}
+	})
+	run.waitForPoint(maxPointAge)
+	return run
+}
+
+func TestLogReader_LeavesAPublisherThatIsCutOffFromItsPeers(t *testing.T) {
+	runIdleCluster(t, newCopysetOptions(), func(s *simulation) {
+		run := s.startCutReader(s.requireAdminClient(s.adminDialer.Dial))
+		defer run.stop()
+		s.isolateNodes(s.getFirstPublisher())
+		run.requireRecentPoints(12 * time.Second)
+		s.healNetwork()
+	})
+}
+
 func TestLogReader_HasARecentCutWhileItsPublisherHangsAfterAnEarlierOutage(t *testing.T) {
 	runIdleCluster(t, newCopysetOptions(), func(s *simulation) {
 		admin := s.requireAdminClient(s.adminDialer.Dial)
-		start, err := logreader.TakeCut(s.ctx, admin)
-		require.NoError(s.t, err)
-		reader, run := logreader.Open(s.ctx, admin, logreader.Options{ReaderID: 1, Positions: start.Positions}), &archiveRun{simulation: s}
-		defer reader.Close()
-		defer runInBackground(s.ctx, func(ctx context.Context) {
-			for batch, err := reader.Read(ctx); err == nil; batch, err = reader.Read(ctx) {
-				if batch.Cut != nil {
-					run.pointTimeMs.Store(int64(batch.Cut.ClusterTimeMs))
-				}
-			}
-		})()
+		run := s.startCutReader(admin)
+		defer run.stop()
 		publisher := s.getFirstPublisher()
 		first, second := s.splitByCopyset()
 		if slices.Contains(second, publisher) {

@@ -146,7 +146,12 @@ var storageFaults = []struct {
 	inject        func(*storageFaultRun)
 }{
 	{"unmounted_parent", false, func(r *storageFaultRun) { r.unmountVolume("/volume") }},
-	{"unmounted_root", false, func(r *storageFaultRun) { r.unmountVolume(r.directory.Path) }},
+	{"unmounted_root", false, func(r *storageFaultRun) {
+		r.unmountVolume(r.directory.Path)
+		// The archiver has just started again, so its next audit is seconds away.
+		r.requireNextPoint()
+		r.unmountVolume(r.directory.Path)
+	}},
 	{"pause_beyond_a_prune", false, func(r *storageFaultRun) {
 		r.restartArchiver(backup.ArchiveOptions{BackupInterval: 10 * time.Second}, func() {})
 		r.requireNextPoint()

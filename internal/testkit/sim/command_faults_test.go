@@ -20,6 +20,7 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/snapshot"
+	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -166,7 +167,7 @@ func TestBackup_WaitsForTheStreamsOfOtherCommands(t *testing.T) {
 			exporter := s.requireAdminClient(s.adminDialer.Dial)
 			for range 2 {
 				streams.Go(func() {
-					assert.NoError(s.t, backup.StreamRecords(s.ctx, exporter, testedShard, func(uint64) error { return nil },
+					assert.NoError(s.t, clustertest.ReadRecords(s.ctx, exporter, testedShard,
 						func(keyspace.Kind, []byte, keyspace.Record) error {
 							time.Sleep(time.Second)
 							return nil

@@ -25,6 +25,7 @@ import (
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/logreader"
+	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -464,7 +465,7 @@ func runSlowBackup(t *testing.T, scenario func(s *simulation, stopLoad func())) 
 func (s *simulation) requireCurrentRecords(directory backup.Directory) {
 	admin, expected := s.requireAdminClient(s.adminDialer.Dial), make(map[string]string)
 	for _, shard := range s.listDataShards() {
-		require.NoError(s.t, backup.StreamRecords(s.ctx, admin, shard, func(uint64) error { return nil }, newRecordCollector(expected)))
+		require.NoError(s.t, clustertest.ReadRecords(s.ctx, admin, shard, newRecordCollector(expected)))
 	}
 	actual := s.readDataRecords(directory, time.Time{})
 	for key, value := range actual {

@@ -53,19 +53,26 @@ func TestThrottledMinority_DelaysNoWrite(t *testing.T) {
 	})
 }
 
-// Backup and export both read their shards in this way.
-func TestStreamRecords_ReadsThrottledShard(t *testing.T) {
+// visitBackup takes a backup, and visits the tested shard as an export does.
+func (s *simulation) visitBackup(visit func(keyspace.Kind, []byte, keyspace.Record) error) {
+	directory := newBackupDirectory()
+	require.NoError(s.t, s.runAsOperator(s.ctx, recoveryTimeout, func(ctx context.Context, admin *cluster.Client) error {
+		_, err := backup.Create(ctx, admin, directory, nil)
+		return err
+	}))
+	source, err := directory.OpenSource(s.ctx, time.Time{}, backup.NewReplayOptions(""))
+	require.NoError(s.t, err)
+	defer source.Close()
+	require.NoError(s.t, backup.VisitRecords(s.ctx, source, testedShard, func(uint64) error { return nil }, visit))
+}
+
+func TestBackup_ReadsThrottledShard(t *testing.T) {
 	runScenario(t, newOptions(), func(s *simulation, _ *simNode, _ []*simNode) {
 		key := s.getKey(testedShard, "key")
 		s.applyRequest(newPut(key, "acknowledged"))
 		s.throttleShard()
 		values := map[string]string{}
-		require.NoError(s.t, s.runAsOperator(s.ctx, recoveryTimeout, func(ctx context.Context, admin *cluster.Client) error {
-			return backup.StreamRecords(ctx, admin, testedShard, func(uint64) error { return nil }, func(_ keyspace.Kind, key []byte, record keyspace.Record) error {
-				values[string(key)] = string(record.Value)
-				return nil
-			})
-		}))
+		s.visitBackup(newRecordCollector(values))
 		require.Equal(s.t, "acknowledged", values[string(key)])
 		for _, machine := range s.nodes {
 			machine.heldShard.Store(noShard)

@@ -1,15 +1,12 @@
 package sim
 
 import (
-	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/client"
-	"github.com/dorellpay/onelog/internal/backup"
-	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
 )
 
@@ -31,19 +28,17 @@ func TestRetention_DoesNotCountAnOutageOfTheMajority(t *testing.T) {
 	})
 }
 
-func TestStreamRecords_KeepsTheRetentionOfAShardThatTakesNoWrites(t *testing.T) {
+func TestExport_KeepsTheRetentionOfAShardThatTakesNoWrites(t *testing.T) {
 	runScenario(t, newOptions(), func(s *simulation, leader *simNode, _ []*simNode) {
 		require.NoError(s.t, s.newClientIncrementer(time.Hour)(s.ctx, s.getKey(testedShard, "balance"), 0))
 		s.throttleShard()
 		getRemainingMs := func() (remainingMs uint64) {
-			require.NoError(s.t, s.runAsOperator(s.ctx, recoveryTimeout, func(ctx context.Context, admin *cluster.Client) error {
-				return backup.StreamRecords(ctx, admin, testedShard, func(uint64) error { return nil }, func(kind keyspace.Kind, _ []byte, record keyspace.Record) error {
-					if kind == keyspace.KindIdempotency {
-						remainingMs = record.ExpiresAt
-					}
-					return nil
-				})
-			}))
+			s.visitBackup(func(kind keyspace.Kind, _ []byte, record keyspace.Record) error {
+				if kind == keyspace.KindIdempotency {
+					remainingMs = record.ExpiresAt
+				}
+				return nil
+			})
 			require.NotZero(s.t, remainingMs)
 			return remainingMs - leader.requireStatus().ClusterTimeMs
 		}
