@@ -22,6 +22,8 @@ was absent. Rows that ended in CR CR LF stored `100\r`. A second header in anoth
 - `100.0`, which a data frame writes for a column with a missing value, stays valid: it is also an ordinary decimal, and an increment of it fails with a clear error.
 - `1e5` stays valid, because hexadecimal IDs have that form. Spreadsheets, R, Python and Java write a fraction or a signed exponent.
 
+The first fix looked only at whole fields. A second check by a model merged two accounts with the key `{acct:9.00012E+14}/balance`, so keys are now searched.
+
 **What remains.** A number that a spreadsheet has rounded to trailing zeros, or has put in quotes, cannot be told from a true one.
 
 **Cost.** A file whose values really have such a form needs quotes. Each record is copied once more.

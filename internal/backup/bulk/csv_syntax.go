@@ -11,6 +11,8 @@ import (
 var (
 	// roundedNumber needs a fraction or a sign in the exponent, so it matches no hexadecimal ID such as 1e5.
 	roundedNumber = regexp.MustCompile(`^ *[-+]?\d([.,]\d+[eE][-+]?|[eE][-+])\d+ *$`)
+	// embeddedNumber is the form of spreadsheets within a key that a script has built, such as {acct:9.00012E+14}/balance.
+	embeddedNumber = regexp.MustCompile(`\b\d([.,]\d+)?[eE]\+\d\d\b`)
 	// copyEscape matches the escapes that the text formats of PostgreSQL and MySQL write.
 	copyEscape = regexp.MustCompile(`\\[\\nrt]`)
 )
@@ -18,8 +20,8 @@ var (
 // findFileSyntax returns "", or what shows that the program which wrote the file has changed a field or added to it, and the remedy.
 func findFileSyntax(column, field string, delimiter rune) string {
 	switch {
-	case strings.HasPrefix(field, byteOrderMark):
-		return "starts with a byte order mark, which marks the start of another file: remove it"
+	case strings.HasPrefix(field, byteOrderMark), column == "key" && strings.Contains(field, byteOrderMark):
+		return "has a byte order mark, which marks the start of another file: remove it"
 	case strings.IndexByte(field, '\r') >= 0:
 		return "has a CR, as in a line that ends in CR CR LF: end all lines in LF or CRLF"
 	case field[len(field)-1] == '\x1a':
@@ -28,8 +30,9 @@ func findFileSyntax(column, field string, delimiter rune) string {
 		return `is \N, which is NULL in a database's text format: write the file as CSV`
 	case delimiter == '\t' && strings.IndexByte(field, '\\') >= 0 && copyEscape.MatchString(field):
 		return "has a backslash escape of a database's text format: write the file as CSV"
-	case strings.ContainsAny(field[max(len(field)-8, 0):], "eE") && !strings.HasSuffix(column, "_base64") && roundedNumber.MatchString(field):
-		return fmt.Sprintf("is %.40q, which a spreadsheet writes for a number that it has rounded: write the column again as text", field)
+	case strings.ContainsAny(field[max(len(field)-8, 0):], "eE") && !strings.HasSuffix(column, "_base64") && roundedNumber.MatchString(field),
+		column == "key" && strings.IndexByte(field, '+') >= 0 && embeddedNumber.MatchString(field):
+		return fmt.Sprintf("is %.40q, whose number a spreadsheet has rounded: write the column again as text", field)
 	}
 	return ""
 }
