@@ -146,7 +146,7 @@ func TestExternalUpgrade_RollsFromThePreviousReleaseUnderLoad(t *testing.T) {
 	c.RequireSuccess("verify")
 	require.Contains(t, c.RequireSuccess("status"), fmt.Sprintf("%d (%d once these nodes run this release: 5)", format.PreviousVersion, format.CurrentVersion))
 	require.Contains(t, c.RequireSuccess("backup", filepath.Join(t.TempDir(), "mixed")), fmt.Sprint("format version ", format.PreviousVersion))
-	c.RequireSuccess("export", filepath.Join(t.TempDir(), "mixed.jsonl"))
+	require.Contains(t, c.RequireSuccess("export", filepath.Join(t.TempDir(), "mixed.jsonl")), "at one cut")
 	require.NoError(t, c.Terminate(5))
 	oldDirectory := filepath.Join(t.TempDir(), "old")
 	require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(c.GetDataDirectory(5))))
