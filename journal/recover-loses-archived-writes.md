@@ -13,10 +13,11 @@ status: current
 | With a full `TMPDIR`, the plan called the archive damaged and advised `--discard-damaged`. That lost 100 of 160 records, with exit status 0 and no word of the archive | Every error of a read counted as damage, and a discarded copy was not reported | Only a failed checksum or a missing object is damage. Any other error skips the shard, whatever the flags. The plan and the result name each discarded copy |
 | An unreadable copy was ignored if a survivor had as high an index | The comparison omitted the term and the history | It has both |
 | One damaged byte in the newest segment left only `--recreate-empty`, and the error advised `--until`, which `recover` lacked | It always asked for the newest restore point | `recover` and `backup --from-survivors` take `--until` |
+| A second check: one flipped bit in shard 1's encrypted snapshot stopped the recovery of every shard | The test of the private key read only that snapshot, and a damaged header looks like another key's | It takes the first intact snapshot, and compares the checksum before it blames the key |
 
 **Options.** Each shard could end at a segment of its own. That keeps more only if one shard's log has a gap during another's outage, and needs one replay per end.
 So all shards end at the last segment that continues every snapshot. A cluster that was restored from the archive uses exactly its restore point, because the later log belongs to the old cluster.
 
 **Cost.** Shards that come from one archive are no longer at one cut. They never were at one with the shards that kept their majority. `--until` restores that.
 
-**Tests.** `TestRecover_UsesTheArchivedLogAfterTheLastRestorePoint` and `TestRecover_DiscardsABackupOnlyForDamageAndReportsThat`.
+**Tests.** `TestRecover_UsesTheArchivedLogAfterTheLastRestorePoint`, `TestCheckIdentity_PassesADamagedSnapshot` and `TestRecover_DiscardsABackupOnlyForDamageAndReportsThat`.

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
@@ -216,6 +217,9 @@ func (a *Archive) readState(ctx context.Context, file ShardFile, isEncrypted boo
 		return err
 	})
 	switch {
+	case errors.Is(err, ErrNoIdentity) && a.HasIdentities():
+		// A damaged header looks like that of another key.
+		return nil, cmp.Or(a.VerifySnapshot(ctx, file), err)
 	case err != nil && !errors.Is(err, errStateRead):
 		return nil, err
 	case state.GetIndex() != file.Index || state == nil:

@@ -3,6 +3,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"runtime"
 	"slices"
@@ -76,10 +77,12 @@ func (a *Archive) verifyPart(ctx context.Context, point *Manifest, partIndex, pa
 	})
 }
 
-// CheckIdentity returns ErrNoIdentity unless the private keys decrypt the restore point.
+// CheckIdentity returns ErrNoIdentity unless the private keys decrypt the restore point. It asks the first snapshot that is not damaged.
 func (a *Archive) CheckIdentity(ctx context.Context, point *Manifest) (err error) {
-	if point.IsEncrypted {
-		_, err = a.readState(ctx, point.Shards[0], true)
+	for index := 0; point.IsEncrypted && index < len(point.Shards); index++ {
+		if _, err = a.readState(ctx, point.Shards[index], true); !errors.Is(err, ErrDamaged) {
+			break
+		}
 	}
 	return err
 }
