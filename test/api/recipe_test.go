@@ -29,7 +29,7 @@ func transactUntilFinal(ctx context.Context, store *client.Client, operations []
 		if err == nil || slices.ContainsFunc(finalErrors, func(final error) bool { return errors.Is(err, final) }) {
 			return true, err
 		} else if errors.Is(err, client.ErrInvalid) || errors.Is(err, client.ErrPermissionDenied) {
-			return false, err // Correct the program or the certificate, and then repeat.
+			return false, err // Correct the certificate and repeat, or resolve the key.
 		}
 		select {
 		case <-time.After(backoff):

@@ -31,7 +31,7 @@ func (p *Principal) Authorize(message *onelogv1.Request) *onelogv1.Error {
 		}
 	}
 	if message.Idempotency != nil && !request.IsRead(message) && !hasPrefix(p.WritePrefixes, message.Operations[0].Key) {
-		return p.NewDenial("certificate %q has no write permission for key %.128q of the first operation, whose partition key stores the idempotency key: put a write first",
+		return p.NewDenial("certificate %q has no write permission for key %.128q of the first operation, whose partition key stores the idempotency key: put a write first, but only in a new payment",
 			p.Name, message.Operations[0].Key)
 	}
 	return nil
