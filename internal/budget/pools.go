@@ -70,6 +70,8 @@ func (c Connection) IsStarvingOthers() bool {
 // for the client to send or to read.
 type StallTimer struct {
 	Connection Connection
+	// IsBlockingOthers is nil, or reports whether others wait for something else that the connection holds.
+	IsBlockingOthers func() bool
 	// OnStall must close the connection. It runs on a goroutine of its own.
 	OnStall func()
 
@@ -104,7 +106,7 @@ func (t *StallTimer) Stop() {
 func (t *StallTimer) checkStall() {
 	t.mutex.Lock()
 	t.tickCount++
-	mustClose := t.isArmed && t.tickCount%stallTickCount == 0 && t.Connection.IsStarvingOthers()
+	mustClose := t.isArmed && t.tickCount%stallTickCount == 0 && (t.Connection.IsStarvingOthers() || t.IsBlockingOthers != nil && t.IsBlockingOthers())
 	if t.isArmed && !mustClose {
 		t.timer.Reset(stallTickInterval)
 	}

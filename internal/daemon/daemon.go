@@ -178,12 +178,13 @@ func serveNode(ctx context.Context, config Config, local *node.Node, api *server
 	config.Cluster.Node = local
 	controller := cluster.NewController(config.Cluster)
 	grpcServer := api.NewGRPCServer(tlsConfig)
-	nodev1.RegisterNodeServer(grpcServer, local.GetService())
-	nodev1.RegisterArchiveServer(grpcServer, local.GetArchiveService())
-	nodev1.RegisterLogServer(grpcServer, local.GetLogService())
+	registrar := server.AdministrativeRegistrar{Target: grpcServer}
+	nodev1.RegisterNodeServer(registrar, local.GetService())
+	nodev1.RegisterArchiveServer(registrar, local.GetArchiveService())
+	nodev1.RegisterLogServer(registrar, local.GetLogService())
 	cuts := logreader.NewCutPublisher(local.LoadRoutingTopology, config.Node.Dial)
-	nodev1.RegisterCutsServer(grpcServer, cuts)
-	controller.RegisterAdmin(grpcServer)
+	nodev1.RegisterCutsServer(registrar, cuts)
+	controller.RegisterAdmin(registrar)
 	administrative := http.NewServeMux()
 	if config.NewAdministrativeHandlers != nil {
 		for pattern, handler := range config.NewAdministrativeHandlers(local, config.Node.Dial) {

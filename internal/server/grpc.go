@@ -37,7 +37,7 @@ const (
 )
 
 // NewGRPCServer returns a server with the KV, Feed, health and reflection services.
-// Any service that the caller adds is open only to nodes and administrators, but for isBackupMethod.
+// Any service that the caller adds, through AdministrativeRegistrar, is open only to nodes and administrators, but for isBackupMethod.
 // tlsConfig is nil for plaintext. Its listener must come from WrapListener.
 func (s *Server) NewGRPCServer(tlsConfig *tls.Config) *grpc.Server {
 	grpcServer := rpc.NewServer(protocolDispatcher{loggingCredentials{rpc.NewCredentials(tlsConfig), s}, s},
@@ -105,6 +105,11 @@ func (s *Server) interceptUnary(ctx context.Context, in any, info *grpc.UnarySer
 func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
 	if !isPublicMethod(info.FullMethod) {
 		return s.runPrivileged(stream.Context(), info.FullMethod, func() (any, error) {
+			if !getPrincipal(stream.Context()).IsPrivileged() {
+				charged := s.newChargedStream(stream, maxBackupMessageSize)
+				defer charged.releaseMessage()
+				stream = charged
+			}
 			if info.IsClientStream {
 				return nil, handler(service, stream) // Its messages carry values.
 			}
@@ -127,8 +132,12 @@ func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *gr
 		}
 		return handler(service, stream)
 	}
-	charged := &chargedStream{ServerStream: stream, receiver: s.newMessageReceiver(stream.Context(), func() {})}
-	charged.receiver.acceptsOnlySmallMessages = info.FullMethod != onelogv1.Feed_ReadChanges_FullMethodName
+	// The replies of health and reflection repeat the request, and are not charged.
+	maxSize := smallMessageSize
+	if info.FullMethod == onelogv1.Feed_ReadChanges_FullMethodName {
+		maxSize = 0
+	}
+	charged := s.newChargedStream(stream, maxSize)
 	defer charged.releaseMessage()
 	return handler(service, charged)
 }

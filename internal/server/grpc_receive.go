@@ -47,8 +47,10 @@ type messageReceiver struct {
 	onWaiting func()
 	// arrival is that of the current message.
 	arrival arrival
-	// acceptsOnlySmallMessages is set for a service whose replies repeat the request, and are not charged.
-	acceptsOnlySmallMessages bool
+	// maxSize is 0, or the limit of a method whose messages are not counted.
+	maxSize int
+	// unaryTimer ends a unary call whose message does not arrive, because the call holds a part of Server.callBytes.
+	unaryTimer *time.Timer
 }
 
 func (s *Server) newMessageReceiver(ctx context.Context, onWaiting func()) messageReceiver {
@@ -59,15 +61,16 @@ func (s *Server) newMessageReceiver(ctx context.Context, onWaiting func()) messa
 // and smallResponseCharge for each of its requests, from the account Requests.
 func (r *messageReceiver) receiveMessage(message proto.Message) (messageBytes int64, err error) {
 	memory := r.connection.memory
+	r.startUnaryTimer()
 	size, err := r.reader.ReadSize()
-	if err != nil {
+	if r.stopUnaryTimer(); err != nil {
 		return 0, err
 	}
 	r.arrival = r.server.pauses.getArrival()
+	if r.maxSize != 0 && size > r.maxSize {
+		return 0, status.Errorf(codes.InvalidArgument, "the message has %d bytes, which exceeds this method's limit of %d", size, r.maxSize)
+	}
 	if size > smallMessageSize {
-		if r.acceptsOnlySmallMessages {
-			return 0, status.Errorf(codes.InvalidArgument, "the message has %d bytes, which exceeds this method's limit of %d", size, smallMessageSize)
-		}
 		if err := r.acquireBytes(memory.Input, int64(size), size); err != nil {
 			return 0, err
 		}
@@ -78,6 +81,9 @@ func (r *messageReceiver) receiveMessage(message proto.Message) (messageBytes in
 		return 0, err
 	}
 	messageBytes, totalBytes, err := measureMessage(encoded, message)
+	if r.maxSize != 0 {
+		messageBytes, totalBytes = messageBytes+maxExpansionFactor*int64(size), totalBytes+maxExpansionFactor*int64(size)
+	}
 	if err == nil && totalBytes > 0 {
 		err = r.acquireBytes(memory.Requests, totalBytes, 0)
 	}
@@ -85,6 +91,20 @@ func (r *messageReceiver) receiveMessage(message proto.Message) (messageBytes in
 		return 0, err
 	}
 	return messageBytes, r.decodeMessage(encoded, message, totalBytes)
+}
+
+func (r *messageReceiver) startUnaryTimer() {
+	if r.unaryTimer != nil {
+		r.unaryTimer.Reset(transferTimeout)
+	} else if r.onWaiting == nil {
+		r.unaryTimer = time.AfterFunc(transferTimeout, r.connection.closeStalled)
+	}
+}
+
+func (r *messageReceiver) stopUnaryTimer() {
+	if r.unaryTimer != nil {
+		r.unaryTimer.Stop()
+	}
 }
 
 // measureMessage returns the charge of a decoded message, without and with that of its responses.
@@ -119,9 +139,12 @@ func (r *messageReceiver) readContent(size int) ([]byte, error) {
 		defer r.connection.endRequest()
 	}
 	encoded := make([]byte, size)
+	r.startUnaryTimer()
+	defer r.stopUnaryTimer()
 	for piece := range slices.Chunk(encoded, budget.TransferUnit) {
 		if stallTimer != nil {
 			stallTimer.Restart()
+			r.startUnaryTimer()
 		}
 		if err := r.reader.ReadContent(piece); err != nil {
 			return nil, err

@@ -21,10 +21,8 @@ type chargingRegistrar struct {
 
 // RegisterService implements grpc.ServiceRegistrar.
 func (r chargingRegistrar) RegisterService(description *grpc.ServiceDesc, implementation any) {
-	converted := *description
-	converted.Methods, converted.Streams = nil, slices.Clone(description.Streams)
-	for _, method := range description.Methods {
-		converted.Streams = append(converted.Streams, grpc.StreamDesc{StreamName: method.MethodName, Handler: func(service any, stream grpc.ServerStream) error {
+	r.target.RegisterService(convertMethods(description, false, func(method grpc.MethodDesc) grpc.StreamHandler {
+		return func(service any, stream grpc.ServerStream) error {
 			err := r.server.serveUnary(service, stream, method.Handler)
 			if refusal, isRefusal := errors.AsType[memoryError](err); isRefusal {
 				response := request.NewRefusal(0, newMemoryError(refusal.cause))
@@ -32,9 +30,43 @@ func (r chargingRegistrar) RegisterService(description *grpc.ServiceDesc, implem
 				return newCallError(stream.Context(), response, method.MethodName == "Get" || method.MethodName == "Scan")
 			}
 			return err
-		}})
+		}
+	}), implementation)
+}
+
+// AdministrativeRegistrar adds services to the result of NewGRPCServer. It registers the unary methods that the
+// role backup may call as streams, so that interceptStream can charge their messages before they are decoded.
+type AdministrativeRegistrar struct{ Target grpc.ServiceRegistrar }
+
+// RegisterService implements grpc.ServiceRegistrar.
+func (r AdministrativeRegistrar) RegisterService(description *grpc.ServiceDesc, implementation any) {
+	r.Target.RegisterService(convertMethods(description, true, func(method grpc.MethodDesc) grpc.StreamHandler {
+		if !isBackupMethod("/" + description.ServiceName + "/" + method.MethodName) {
+			return nil
+		}
+		return func(service any, stream grpc.ServerStream) error {
+			out, err := method.Handler(service, stream.Context(), stream.RecvMsg, nil)
+			if err != nil {
+				return err
+			}
+			return stream.SendMsg(out)
+		}
+	}), implementation)
+}
+
+// convertMethods makes a stream of each unary method for which newHandler returns a handler.
+// gRPC runs the stream interceptor only for one that streams in some direction.
+func convertMethods(description *grpc.ServiceDesc, isIntercepted bool, newHandler func(grpc.MethodDesc) grpc.StreamHandler) *grpc.ServiceDesc {
+	converted := *description
+	converted.Methods, converted.Streams = nil, slices.Clone(description.Streams)
+	for _, method := range description.Methods {
+		if handler := newHandler(method); handler != nil {
+			converted.Streams = append(converted.Streams, grpc.StreamDesc{StreamName: method.MethodName, Handler: handler, ServerStreams: isIntercepted})
+		} else {
+			converted.Methods = append(converted.Methods, method)
+		}
 	}
-	r.target.RegisterService(&converted, implementation)
+	return &converted
 }
 
 type unaryCallKey struct{}
@@ -68,12 +100,18 @@ func (s *Server) serveUnary(service any, stream grpc.ServerStream, handler grpc.
 	return cmp.Or(sender.sendMessage(response, 0, 0), sender.waitUntilWritten())
 }
 
-// chargedStream is a stream of the health or reflection service.
+// chargedStream is a stream of the health, reflection or feed service, or of the role backup.
 type chargedStream struct {
 	grpc.ServerStream
 	receiver messageReceiver
 	// requestBytes is the charge of the last message.
 	requestBytes int64
+}
+
+func (s *Server) newChargedStream(stream grpc.ServerStream, maxSize int) *chargedStream {
+	charged := &chargedStream{ServerStream: stream, receiver: s.newMessageReceiver(stream.Context(), func() {})}
+	charged.receiver.maxSize = maxSize
+	return charged
 }
 
 func (s *chargedStream) RecvMsg(message any) error {

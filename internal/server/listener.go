@@ -103,7 +103,7 @@ func (c *connection) closeStalled() {
 }
 
 func (c *connection) newStallTimer() *budget.StallTimer {
-	return &budget.StallTimer{Connection: c.memory, OnStall: c.closeStalled}
+	return &budget.StallTimer{Connection: c.memory, IsBlockingOthers: c.listener.isFull.Load, OnStall: c.closeStalled}
 }
 
 // listener is one client port.

@@ -30,6 +30,10 @@ const (
 	// messageCopyCount covers a decoded message and either the entry that it
 	// becomes, with the entry's growth, or the router's two encodings.
 	messageCopyCount = 3
+	// maxExpansionFactor is the decoded size of a message per encoded byte, if all its elements are empty.
+	maxExpansionFactor = 64
+	// maxBackupMessageSize fits a position of every shard.
+	maxBackupMessageSize = 1 << 20
 	// forwardedResultSize is reserved, if it is free, for the first forwarded attempt
 	// of a request that may have large results. A larger result takes a second hop.
 	forwardedResultSize = 16 << 10

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,7 +38,7 @@ type certificateDirectory string
 func createCertificates(t *testing.T) certificateDirectory {
 	directory := t.TempDir()
 	for _, arguments := range []string{
-		"ca", "node node --host 127.0.0.1,localhost", "admin admin", "client monitor", "client follower --read {b}/",
+		"ca", "node node --host 127.0.0.1,localhost", "admin admin", "backup backup", "client monitor", "client follower --read {b}/",
 		"client owner --read {a}/ --write {a}/", "client reader --read {a}/", "client writer --write {a}/", "client other --read {a}x --write {a}x",
 	} {
 		commandLine{}.requireStatus(t, 0, append([]string{"cert", "--dir", directory}, strings.Fields(arguments)...)...)
@@ -135,6 +136,7 @@ func TestSecurity(t *testing.T) {
 	t.Run("NoKeyIsExempt", c.testExemptions)
 	t.Run("AdministrationNeedsRoleAndIsLogged", c.testAdministration)
 	t.Run("CallsAreRefusedBeforeTheirMessageIsRead", c.testEarlyRefusals)
+	t.Run("TheBackupRoleSendsOnlyBoundedMessages", c.testBackupMessages)
 	t.Run("OnlyANodeSelectsItsClass", c.testClassClaims)
 	t.Run("OnlyANodeSendsDirectCalls", c.testMeshClaims)
 	t.Run("FilesReloadWithoutRestart", c.testReload)
@@ -335,6 +337,15 @@ func (c secureCluster) testEarlyRefusals(t *testing.T) {
 		_, _ = stream.Recv()
 		return regexp.MustCompile(`Node/ReadShard principal=admin .*parameters=.*4711`).MatchString(s.readLog(t))
 	})
+}
+
+func (c secureCluster) testBackupMessages(t *testing.T) {
+	ctx, connection := devtest.NewContext(t), c.servers[0].dialGRPC(t, c.loadConfig(t, "backup"))
+	_, err := nodev1.NewNodeClient(connection).GetStatus(ctx, &nodev1.GetStatusRequest{})
+	require.NoError(t, err)
+	_, err = nodev1.NewLogClient(connection).ReadLog(ctx, &nodev1.ReadLogRequest{Positions: slices.Repeat([]*nodev1.CutPosition{{}}, 1<<20)})
+	require.ErrorContains(t, err, "exceeds this method's limit")
+	require.Regexp(t, `Log/ReadLog principal=backup .* result=InvalidArgument`, c.servers[0].readLog(t))
 }
 
 func (c secureCluster) testReload(t *testing.T) {
