@@ -115,7 +115,7 @@ func (a *archiver) run(ctx context.Context) error {
 		}
 	}
 	a.reader = logreader.Open(ctx, a.client, logreader.Options{
-		ReaderID: a.label.ArchiveID, Positions: listPositions(a.header.Ranges), NeedsWholeTransactions: true, TakesOwnCuts: true,
+		RetainsEntries: true, Positions: listPositions(a.header.Ranges), NeedsWholeTransactions: true, TakesOwnCuts: true,
 	})
 	builder, storedHeader := newSegmentBuilder(a.header), a.header
 	a.isRepairing = true
@@ -139,9 +139,6 @@ func (a *archiver) run(ctx context.Context) error {
 	})
 	err := group.Wait()
 	a.reader.Close()
-	if a.schedule == nil && a.manifest != nil || a.copyOptions.IsTemporary {
-		a.reader.EndRetention(context.WithoutCancel(ctx))
-	}
 	return err
 }
 

@@ -36,7 +36,7 @@ type shardCursor struct {
 // cursor is the progress of one consumer. It names no node and no replica, so it outlasts every change of those.
 type cursor struct {
 	clusterID uint64
-	// consumerID is random, and names the consumer's retention of the log.
+	// consumerID names the consumer's retention on a node of format version 5, and has no other use.
 	consumerID uint64
 	// shards describes consecutive shards from firstShardID on, of the cluster's shardCount.
 	shardCount, firstShardID uint32

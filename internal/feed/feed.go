@@ -4,13 +4,11 @@ package feed
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/dorellpay/onelog/internal/clock"
@@ -30,14 +28,12 @@ const (
 	startTimeout = 8 * time.Second
 	// outageTimeout ends a feed that cannot read a shard. This node may be the one that is cut off, and its heartbeats would hide that.
 	outageTimeout = 10 * time.Second
-	// The nodes retain the entries of the last one to two releaseIntervals, because a consumer restarts from a cursor that it has stored.
+	// A position is released one to two releaseIntervals after it was sent, so that several calls of RetainLog name it or an earlier one.
 	releaseInterval = 5 * time.Second
 )
 
 // Consumer is the receiver of one feed.
 type Consumer struct {
-	// Name is that of the caller's certificate.
-	Name    string
 	Request *onelogv1.ChangesRequest
 	// MayRead is nil if the caller may read every key. Serve expects that it may read the prefix.
 	MayRead func(key []byte) bool
@@ -121,7 +117,7 @@ func Serve(ctx context.Context, client *cluster.Client, consumer Consumer) error
 		return err
 	}
 	reader := logreader.Open(ctx, client, logreader.Options{
-		ReaderID: s.getReaderID(), PrefersLeaders: true, NeedsWholeTransactions: true, OutageTimeout: outageTimeout,
+		RetainsEntries: true, PrefersLeaders: true, NeedsWholeTransactions: true, OutageTimeout: outageTimeout,
 		Positions: slices.DeleteFunc(s.cursor.listPositions(), func(position *nodev1.CutPosition) bool {
 			return s.cursor.getShard(position.ShardId).isInSnapshot
 		}),
@@ -140,12 +136,6 @@ func (s *stream) moveToCut(positions []*nodev1.CutPosition) {
 	for _, position := range positions[s.cursor.firstShardID:][:len(s.cursor.shards)] {
 		s.cursor.setPosition(position)
 	}
-}
-
-// getReaderID depends on the caller's name, so that no cursor replaces the retention of another caller.
-func (s *stream) getReaderID() uint64 {
-	identity := binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, s.cursor.consumerID), s.cursor.firstShardID)
-	return max(xxhash.Sum64(append(identity, s.consumer.Name...)), 1)
 }
 
 // copyEntries always returns an error.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -55,8 +56,8 @@ type Batch struct {
 
 // Options are the parameters of Open.
 type Options struct {
-	// ReaderID names the reader's retention on the nodes, and spreads readers over the replicas. With 0, the nodes retain nothing for it.
-	ReaderID uint64
+	// RetainsEntries makes the nodes keep the entries that the caller has not released.
+	RetainsEntries bool
 	// Positions has the last entry that the caller has of each shard to follow. Nil elements are skipped.
 	Positions []*nodev1.CutPosition
 	// PrefersLeaders moves a shard from a follower to its leader once the reader has caught up. A follower of a
@@ -92,6 +93,8 @@ type Reader struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 	group   sync.WaitGroup
+	// id is random, and spreads readers over the replicas.
+	id uint64
 	// hasChanged wakes Read. staleShards asks for a newer topology.
 	hasChanged  chan struct{}
 	staleShards chan uint32
@@ -120,6 +123,7 @@ func Open(ctx context.Context, client *cluster.Client, options Options) *Reader 
 		retainsNewShard: make(chan struct{}, 1),
 		shards:          map[uint32]*followedShard{}, sources: map[uint32]*source{}, retainedIndexes: map[uint32]uint64{},
 	}
+	r.id = rand.Uint64()
 	r.ctx, r.cancel = context.WithCancel(ctx)
 	r.publishedTime = time.Now()
 	for _, position := range options.Positions {
@@ -134,7 +138,7 @@ func Open(ctx context.Context, client *cluster.Client, options Options) *Reader 
 	if options.TakesOwnCuts {
 		r.group.Go(func() { r.takeOwnCuts(r.ctx) })
 	}
-	if options.ReaderID != 0 {
+	if options.RetainsEntries {
 		r.group.Go(func() { r.renewRetention(r.ctx) })
 	}
 	return r

@@ -14,7 +14,7 @@ import (
 // retentionInterval separates two calls of RetainLog to a node, and is their timeout. A new shard waits only for minRetentionInterval.
 const retentionInterval, minRetentionInterval = 2 * time.Second, 100 * time.Millisecond
 
-// ReleaseEntries lets the nodes truncate their logs up to positions, from which a restart of the caller would continue.
+// ReleaseEntries lets the nodes truncate their logs, five minutes later, up to positions, from which a restart of the caller would continue.
 // It also applies to a shard that AddShard has yet to add. Nil elements are skipped.
 func (r *Reader) ReleaseEntries(positions []*nodev1.CutPosition) {
 	r.mutex.Lock()
@@ -31,15 +31,6 @@ func (r *Reader) setRetainedIndex(position *nodev1.CutPosition) {
 		wakeup.Signal(r.retainsNewShard)
 	}
 	r.retainedIndexes[position.ShardId] = position.Index
-}
-
-// EndRetention follows Close, and lets the nodes truncate all entries at once.
-func (r *Reader) EndRetention(ctx context.Context) {
-	topology, indexesByNode := r.client.GetTopology(), map[uint32]map[uint32]uint64{}
-	for _, descriptor := range topology.Nodes {
-		indexesByNode[descriptor.Id] = nil
-	}
-	r.sendRetention(ctx, topology, indexesByNode)
 }
 
 // renewRetention addresses every replica, because any may become the source. A failure only risks ErrTruncated.
@@ -72,7 +63,7 @@ func (r *Reader) sendRetention(ctx context.Context, topology *nodev1.Topology, i
 	for nodeID, indexes := range indexesByNode {
 		group.Go(func() {
 			_, _ = r.client.GetNode(planner.FindNode(topology, nodeID).GetClientAddress()).RetainLog(ctx, &nodev1.RetainLogRequest{
-				ClusterId: topology.ClusterId, ReaderId: r.options.ReaderID, Indexes: indexes,
+				ClusterId: topology.ClusterId, ReaderId: r.id, Indexes: indexes,
 			})
 		})
 	}

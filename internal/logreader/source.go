@@ -83,7 +83,7 @@ type shardResult struct {
 func (r *Reader) chooseSource(shard *followedShard) bool {
 	nodeIDs := slices.Clone(r.client.GetTopology().Shards[shard.id].NodeIds)
 	getRank := func(nodeID uint32) uint64 {
-		return xxhash.Sum64(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, r.options.ReaderID), nodeID))
+		return xxhash.Sum64(binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, r.id), nodeID))
 	}
 	slices.SortFunc(nodeIDs[1:], func(a, b uint32) int { return cmp.Compare(getRank(a), getRank(b)) })
 	for _, nodeID := range append(nodeIDs[1:], nodeIDs[0]) {

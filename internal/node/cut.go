@@ -51,7 +51,7 @@ func (v *service) RetainLog(ctx context.Context, request *nodev1.RetainLogReques
 		if err != nil {
 			return nil, err
 		}
-		s.log.SetReaderIndexes(request.ReaderId, request.Indexes)
+		s.log.RetainEntries(request.Indexes)
 		return &nodev1.Empty{}, nil
 	})
 }

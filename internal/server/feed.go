@@ -106,7 +106,7 @@ func newConsumer(principal *security.Principal, message *onelogv1.ChangesRequest
 	if refusal := principal.Authorize(&onelogv1.Request{Scan: &onelogv1.ScanRequest{Prefix: message.Prefix}}); refusal != nil {
 		return consumer, &feed.Failure{Code: feed.CodePermissionDenied, Message: refusal.Message}
 	}
-	return feed.Consumer{Name: principal.Name, Request: message, MayRead: principal.MayRead}, nil
+	return feed.Consumer{Request: message, MayRead: principal.MayRead}, nil
 }
 
 // feedService implements onelogv1.FeedServer.

@@ -17,8 +17,6 @@ const (
 	formatVersion = 1
 	// maxBootCount is the length of the boot history. It fits in one block.
 	maxBootCount = 200
-	// maxStoredReaderCount IDs fit in the rest of that block.
-	maxStoredReaderCount = 48
 )
 
 // control says which files make up the log.
@@ -34,10 +32,10 @@ type control struct {
 	durableFrameNumber uint64
 	// boots have consecutive numbers. Offset is final in all but the last.
 	boots []Position
-	// tailLoss and readerIDs are last, where an earlier release has written zeros and reads nothing.
+	// tailLoss and hasReaders are last, where an earlier release has written zeros and reads nothing.
 	tailLoss TailLoss
-	// readerIDs name the external readers for which the next boot retains the log.
-	readerIDs []uint64
+	// hasReaders makes the next boot retain the log for external readers. Format version 5 has their number here, and then their IDs.
+	hasReaders bool
 }
 
 // getSalt returns the value that marks the frames and footer of one use of a
@@ -74,9 +72,8 @@ func encodeControl(c *control, generation uint64) []byte {
 		}
 		fields = binary.AppendUvarint(binary.LittleEndian.AppendUint64(fields, boot.BootID), boot.Offset)
 	}
-	fields = append(fields, byte(c.tailLoss), byte(len(c.readerIDs)))
-	for _, readerID := range c.readerIDs {
-		fields = binary.LittleEndian.AppendUint64(fields, readerID)
+	if fields = append(fields, byte(c.tailLoss), 0); c.hasReaders {
+		fields[len(fields)-1] = 1
 	}
 	binary.LittleEndian.PutUint32(block, disk.UpdateChecksum(0, block[4:]))
 	return block
@@ -102,10 +99,7 @@ func decodeControl(block []byte) (c *control, generation uint64, err error) {
 		}
 		c.boots = append(c.boots, Position{BootNumber: bootNumber, BootID: decoder.ReadUint64(), Offset: decoder.ReadUvarint()})
 	}
-	c.tailLoss = TailLoss(decoder.ReadUint8())
-	for range decoder.ReadUint8() {
-		c.readerIDs = append(c.readerIDs, decoder.ReadUint64())
-	}
+	c.tailLoss, c.hasReaders = TailLoss(decoder.ReadUint8()), decoder.ReadUint8() != 0
 	if decoder.Err() != nil || c.tailLoss > TailLossCertain || len(c.boots) > maxBootCount ||
 		c.firstSequence == 0 || c.firstSequence > max(1, c.sealedSequence) || c.sealedSequence >= max(1, c.lastSequence) {
 		return nil, 0, fmt.Errorf("invalid fields: %w", disk.ErrCorrupt)

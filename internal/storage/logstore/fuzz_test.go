@@ -107,10 +107,7 @@ func FuzzDecodeControl(f *testing.F) {
 
 func TestEncodeControl_FitsLargestValuesInOneBlock(t *testing.T) {
 	const largest = math.MaxUint64
-	expected := &control{largest, largest - 2, largest - 1, largest, largest, largest, []Position{{BootNumber: 1 << 63}}, TailLossCertain, nil}
-	for range maxStoredReaderCount {
-		expected.readerIDs = append(expected.readerIDs, largest)
-	}
+	expected := &control{largest, largest - 2, largest - 1, largest, largest, largest, []Position{{BootNumber: 1 << 63}}, TailLossCertain, true}
 	for range maxBootCount {
 		expected.startBoot(largest)
 	}

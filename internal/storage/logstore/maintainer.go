@@ -293,7 +293,8 @@ func (m *maintainer) writeControl() error {
 	s := m.store
 	s.mutex.Lock()
 	m.control.durableFrameNumber, m.control.movedFileCount = s.index.frameNumber, 0
-	m.control.readerIDs, m.isControlDirty = s.takeReaderIDs(), true
+	s.hasChangedReaders.Store(false)
+	m.control.hasReaders, m.isControlDirty = s.updateRetention(), true
 	for _, moved := range s.index.movedSegments {
 		if moved.isDropped {
 			m.control.movedFileCount++

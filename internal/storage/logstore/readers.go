@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -10,64 +9,84 @@ import (
 
 const (
 	// readerLease is how long a reader's positions last, and so the time in which an interrupted one can continue.
-	readerLease    = 5 * time.Minute
-	maxReaderCount = 256
+	readerLease = 5 * time.Minute
+	// retentionIntervalLength is the time whose positions are merged.
+	retentionIntervalLength = 10 * time.Second
 )
 
-// externalReader copies the log from outside the cluster. Like a lagging follower, it makes the log
-// grow toward the retention budget while it needs the oldest segment, and never beyond that.
-type externalReader struct {
-	// indexes has, by shard, the last entry that the reader no longer needs. It is nil for a
-	// reader of an earlier boot, which may need any entry until it renews its indexes.
+// retentionInterval has the positions that readers outside the cluster have named within retentionIntervalLength.
+// Like a lagging follower, they make the log grow toward the retention budget, and never beyond that.
+//
+// Invariants:
+//   - A position is retained for at least readerLease. It has no owner, so no other reader can replace or evict it.
+//   - A store has at most readerLease/retentionIntervalLength + 2 intervals, whatever the number of readers.
+type retentionInterval struct {
+	// indexes has, by shard, the last entry that no reader needs. It is nil for the readers of an earlier boot, which may need any entry.
 	indexes map[uint32]uint64
 	endTime time.Time
 }
 
-// restoreReaders starts a new lease for each reader, because a restart of the cluster interrupts all of them.
-func restoreReaders(readerIDs []uint64) map[uint64]externalReader {
-	readers := map[uint64]externalReader{}
-	for _, readerID := range readerIDs {
-		readers[readerID] = externalReader{endTime: time.Now().Add(readerLease)}
+// restoreRetention starts a new lease, because a restart of the cluster interrupts all readers.
+func restoreRetention(hasReaders bool) []retentionInterval {
+	if !hasReaders {
+		return nil
 	}
-	return readers
+	return []retentionInterval{{endTime: time.Now().Add(readerLease)}}
 }
 
-// takeReaderIDs returns the readers for the control file, which are those with the latest renewals. The caller holds the mutex.
-func (s *Store) takeReaderIDs() []uint64 {
-	s.hasChangedReaders.Store(false)
-	readerIDs := slices.SortedFunc(maps.Keys(s.readers), func(a, b uint64) int { return s.readers[b].endTime.Compare(s.readers[a].endTime) })
-	readerIDs = slices.DeleteFunc(readerIDs, func(readerID uint64) bool { return time.Now().After(s.readers[readerID].endTime) })
-	return readerIDs[:min(len(readerIDs), maxStoredReaderCount)]
+// updateRetention removes the intervals that have ended, and reports whether any remains. The caller holds the mutex.
+func (s *Store) updateRetention() (hasReaders bool) {
+	now := time.Now()
+	s.retention = slices.DeleteFunc(s.retention, func(interval retentionInterval) bool { return !now.Before(interval.endTime) })
+	return len(s.retention) > 0
 }
 
-// SetReaderIndexes keeps indexes, which replace those of the same readerID. Empty indexes remove the reader.
-func (s *Store) SetReaderIndexes(readerID uint64, indexes map[uint32]uint64) {
+// RetainEntries keeps the entries after indexes, which are by shard, for readerLease. It ignores a position that the log lacks.
+func (s *Store) RetainEntries(indexes map[uint32]uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	now := time.Now()
-	if wasKnown := now.Before(s.readers[readerID].endTime); wasKnown != (len(indexes) > 0) {
+	if !s.updateRetention() {
 		s.hasChangedReaders.Store(true)
 		wakeup.Signal(s.maintainer.wake)
 	}
-	maps.DeleteFunc(s.readers, func(id uint64, reader externalReader) bool { return id == readerID || now.After(reader.endTime) })
-	if len(indexes) == 0 {
-		return
+	endTime := time.Now().Add(readerLease)
+	if count := len(s.retention); count == 0 || s.retention[count-1].indexes == nil || s.retention[count-1].endTime.Before(endTime) {
+		s.retention = append(s.retention, retentionInterval{map[uint32]uint64{}, endTime.Add(retentionIntervalLength)})
 	}
-	if len(s.readers) >= maxReaderCount {
-		// A running reader renews its indexes every few seconds, so this one has most likely ended.
-		delete(s.readers, slices.MinFunc(slices.Collect(maps.Keys(s.readers)), func(a, b uint64) int {
-			return s.readers[a].endTime.Compare(s.readers[b].endTime)
-		}))
+	retained := s.retention[len(s.retention)-1].indexes
+	for id, index := range indexes {
+		earlierIndex, isRetained := retained[id]
+		if shard := s.index.shards[id]; (shard == nil || index >= shard.TruncatedIndex) && (!isRetained || index < earlierIndex) {
+			retained[id] = index
+		}
 	}
-	s.readers[readerID] = externalReader{indexes, now.Add(readerLease)}
+}
+
+// findRetainedIndex returns the first entry of a shard that a reader may need, or 0. The caller holds the mutex.
+func (s *Store) findRetainedIndex(shard uint32) (firstIndex uint64) {
+	s.updateRetention()
+	for _, interval := range s.retention {
+		if index, found := interval.indexes[shard]; (found || interval.indexes == nil) && (firstIndex == 0 || index < firstIndex) {
+			firstIndex = index + 1
+		}
+	}
+	return firstIndex
 }
 
 // isNeededByReader reports whether a reader lacks an entry of shard up to lastIndex. The caller holds the mutex.
 func (s *Store) isNeededByReader(shard uint32, lastIndex uint64) bool {
-	for _, reader := range s.readers {
-		if index, found := reader.indexes[shard]; (reader.indexes == nil || found && index < lastIndex) && time.Now().Before(reader.endTime) {
-			return true
+	firstIndex := s.findRetainedIndex(shard)
+	return firstIndex != 0 && firstIndex <= lastIndex
+}
+
+// GetRetainedRange returns the first entry that the log has of a shard, and the first that it keeps for a reader or else 0.
+func (s *Store) GetRetainedRange(id uint32) (firstIndex, firstRetainedIndex uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if shard := s.index.shards[id]; shard != nil {
+		if firstIndex, firstRetainedIndex = shard.TruncatedIndex+1, s.findRetainedIndex(id); firstRetainedIndex != 0 {
+			firstRetainedIndex = max(firstRetainedIndex, firstIndex)
 		}
 	}
-	return false
+	return firstIndex, firstRetainedIndex
 }

@@ -1,6 +1,7 @@
 package logstore
 
 import (
+	"fmt"
 	"math"
 	"testing"
 	"testing/synctest"
@@ -9,30 +10,40 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestStore_RetainsEntriesAfterARestartUntilTheReaderRenewsOrItsLeaseEnds(t *testing.T) {
-	const shardID, readerID = 1, 7
-	for name, endRetention := range map[string]func(*Store){
-		"renewal":  func(store *Store) { store.SetReaderIndexes(readerID, map[uint32]uint64{shardID: math.MaxUint64}) },
-		"leaseEnd": func(*Store) { time.Sleep(readerLease) },
-	} {
-		t.Run(name, func(t *testing.T) {
+func TestStore_RetainsEachPositionForItsLeaseWhateverOtherReadersDo(t *testing.T) {
+	const shardID = 1
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarts=", restarts), func(t *testing.T) {
 			runWithHarness(t, func(t *testing.T, h *harness) {
-				h.writeSegments(shardID, 1)
-				neededIndex := h.getState().shards[shardID].getLastIndex()
-				h.store.SetReaderIndexes(readerID, map[uint32]uint64{shardID: neededIndex - 1})
-				synctest.Wait()
 				h.close()
 				h.options.RetentionBudget = 100 * testSegmentSize
 				h.open()
+				h.writeSegments(shardID, 1)
+				neededIndex := h.getState().shards[shardID].getLastIndex()
+				h.store.RetainEntries(map[uint32]uint64{shardID: neededIndex - 1})
+				if synctest.Wait(); restarts {
+					h.close()
+					h.open()
+				}
 				h.store.SetCurrent(shardID, true)
+				for range 1000 {
+					h.store.RetainEntries(map[uint32]uint64{shardID: math.MaxUint32})
+					h.store.RetainEntries(nil)
+					time.Sleep(readerLease / 1010)
+				}
+				require.LessOrEqual(t, len(h.store.retention), int(readerLease/retentionIntervalLength)+2)
 				h.writeSegments(shardID, 40)
 				_, err := h.store.ReadEntries(shardID, neededIndex, neededIndex+1, 0)
 				require.NoError(t, err)
 
-				endRetention(h.store)
+				time.Sleep(2 * retentionIntervalLength)
 				h.writeSegments(shardID, 20)
 				_, err = h.store.ReadEntries(shardID, neededIndex, neededIndex+1, 0)
 				require.ErrorIs(t, err, ErrTruncated)
+
+				h.store.RetainEntries(map[uint32]uint64{shardID: neededIndex - 1})
+				_, firstRetainedIndex := h.store.GetRetainedRange(shardID)
+				require.EqualValues(t, math.MaxUint32+1, firstRetainedIndex, "an expired position retains nothing")
 			})
 		})
 	}

@@ -65,8 +65,9 @@ type Store struct {
 	spareBytes int64
 	// currentShards have no replica that lags.
 	currentShards map[uint32]bool
-	readers       map[uint64]externalReader
-	// hasChangedReaders is set while the control file lacks a change of the readers' IDs.
+	// retention is ordered by time.
+	retention []retentionInterval
+	// hasChangedReaders is set while the control file may lack the start of a retention.
 	hasChangedReaders atomic.Bool
 	// purgeSequence is the last segment that Purge has to delete.
 	purgeSequence uint64
@@ -127,7 +128,7 @@ func openStore(options Options) (*Store, error) {
 	r.control.startBoot(r.shardFrameNumber)
 	s := &Store{
 		options: options, directory: d, index: r.logIndex, currentShards: map[uint32]bool{}, appendLimit: math.MaxInt64,
-		readers:       restoreReaders(r.control.readerIDs),
+		retention:     restoreRetention(r.control.hasReaders),
 		initialShards: r.copyShardLogs(), initialNodeState: r.nodeState, boots: r.control.boots,
 		spares:  make(chan *segment, max(spareSegmentCount, len(r.spares))),
 		closing: make(chan struct{}), failed: make(chan struct{}), writerDone: make(chan struct{}),

@@ -69,7 +69,7 @@ func (s *Store) getMaxUnflushedAge() int64 {
 }
 
 // SetCurrent tells whether every replica of a shard keeps up with its leader. The log
-// grows beyond the replay budget only for an externalReader, or a shard that is not current, which is the state after Open.
+// grows beyond the replay budget only for a retentionInterval, or a shard that is not current, which is the state after Open.
 func (s *Store) SetCurrent(shard uint32, isCurrent bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -292,7 +292,7 @@ func (s *simulation) startLogCopy() (readRecords func(*cluster.Cut) map[string]s
 	var mutex sync.Mutex
 	entries := make(map[uint32][]*raftpb.Entry)
 	stop = runInBackground(s.ctx, func(ctx context.Context) {
-		reader := logreader.Open(ctx, admin, logreader.Options{ReaderID: 1, Positions: start.Positions, OmitsCuts: true})
+		reader := logreader.Open(ctx, admin, logreader.Options{RetainsEntries: true, Positions: start.Positions, OmitsCuts: true})
 		defer reader.Close()
 		for batch, err := reader.Read(ctx); ctx.Err() == nil && assert.NoError(s.t, err); batch, err = reader.Read(ctx) {
 			mutex.Lock()

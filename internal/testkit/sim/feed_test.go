@@ -311,6 +311,32 @@ func TestFeed_ContinuesAfterADowntimeThatOnlyTheRetentionBudgetCovers(t *testing
 	})
 }
 
+// readFirstCursor returns a replica with the cursor of a feed that starts now.
+func (s *simulation) readFirstCursor() *feedtest.Replica {
+	replica := feedtest.NewReplica()
+	require.NoError(s.t, s.readFeedUntilCut(replica, client.FeedOptions{}))
+	return replica
+}
+
+func TestFeed_RetainsACursorWhileOtherFeedsComeAndAdvance(t *testing.T) {
+	options := newOptions()
+	options.retentionBudget = 64 << 20
+	runIdleCluster(t, options, func(s *simulation) {
+		s.createWorkload()
+		time.Sleep(10 * time.Second)
+		stopped := s.readFirstCursor()
+		defer runInBackground(s.ctx, func(ctx context.Context) {
+			_ = s.clients[0].ReadChanges(ctx, client.FeedOptions{Cursor: stopped.Cursor}, func(*onelogv1.ChangeBatch) error { return nil })
+		})()
+		for range 600 {
+			s.applyRequest(newPut(s.getKey(testedShard, "large"), strings.Repeat("x", 8<<10)))
+			time.Sleep(50 * time.Millisecond)
+		}
+		require.NoError(s.t, s.readFeedUntilCut(stopped, client.FeedOptions{}))
+		require.Equal(s.t, 600, stopped.ChangeCount)
+	})
+}
+
 // A new feed with --until-cut closes its reader directly after the first cursor.
 func TestReader_RetainsItsPositionsIfItIsClosedAtOnce(t *testing.T) {
 	options := newOptions()
@@ -320,7 +346,7 @@ func TestReader_RetainsItsPositionsIfItIsClosedAtOnce(t *testing.T) {
 		admin := s.requireAdminClient(s.adminDialer.Dial)
 		cut, err := logreader.TakeCut(s.ctx, admin)
 		require.NoError(s.t, err)
-		readerOptions := logreader.Options{ReaderID: 1, Positions: cut.Positions, OmitsCuts: true}
+		readerOptions := logreader.Options{RetainsEntries: true, Positions: cut.Positions, OmitsCuts: true}
 		logreader.Open(s.ctx, admin, readerOptions).Close()
 		for range 200 {
 			s.applyOnAny(newPut(s.getKey(testedShard, "large"), strings.Repeat("x", 16<<10)), s.nodes...)

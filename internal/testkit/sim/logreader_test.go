@@ -20,7 +20,7 @@ func TestLogReader_ReturnsConsecutiveEntriesAndExactCutsWhileNodesCrash(t *testi
 		admin := s.requireAdminClient(s.adminDialer.Dial)
 		start, err := logreader.TakeCut(s.ctx, admin)
 		require.NoError(s.t, err)
-		reader := logreader.Open(s.ctx, admin, logreader.Options{ReaderID: 1, Positions: start.Positions})
+		reader := logreader.Open(s.ctx, admin, logreader.Options{RetainsEntries: true, Positions: start.Positions})
 		defer reader.Close()
 		indexes := map[uint32]uint64{}
 		for _, position := range start.Positions[1:] {
