@@ -25,7 +25,13 @@ func (d Directory) FindCut(ctx context.Context, until time.Time) (*archive.Manif
 		return nil, nil, err
 	}
 	ranges, err := opened.ReadPositions(ctx, point)
-	return point, &cluster.Cut{Positions: listPositions(ranges), ClusterTimeMs: uint64(point.CutTime.UnixMilli())}, err
+	if err != nil {
+		return nil, nil, err
+	}
+	header, err := opened.ReadHeader(ctx, point.ArchiveID, point.LastSegment)
+	return point, &cluster.Cut{
+		Positions: listPositions(ranges), ClusterTimeMs: uint64(point.CutTime.UnixMilli()), HasPartialTransactions: !header.GetHasWholeTransactions(),
+	}, err
 }
 
 // LogReader returns archived entries as a logreader.Reader returns those of the cluster. Its cuts are the restore points.

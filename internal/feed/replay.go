@@ -9,11 +9,16 @@ import (
 
 	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/backup"
+	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/logreader"
 )
 
+// maxSearchedPointCount bounds the search for a restore point with whole transactions.
+const maxSearchedPointCount = 100
+
 // Replay sends the feed from an archive, and needs no cluster. It begins at the consumer's cursor, or without one at the
 // last restore point up to since. It ends at the last restore point up to until, or with a zero until at the archive's end.
+// Both restore points must have whole transactions, so that the changes lead from the export of one to that of the other.
 func Replay(ctx context.Context, source backup.Directory, consumer Consumer, since, until time.Time) error {
 	if !until.IsZero() && until.Before(since) {
 		return newFailure(CodeInvalid, "the end %s is before the start %s", archive.FormatTime(until), archive.FormatTime(since))
@@ -32,7 +37,12 @@ func Replay(ctx context.Context, source backup.Directory, consumer Consumer, sin
 		if err != nil {
 			return err
 		}
-		s.moveToCut(first.Positions)
+		if s.moveToCut(first.Positions); first.HasPartialTransactions {
+			return newPartialCutFailure(ctx, source, first, "start with --cursor "+s.cursor.encode()+" and add up no delta")
+		}
+	}
+	if !until.IsZero() && last.HasPartialTransactions {
+		return newPartialCutFailure(ctx, source, last, "omit --until")
 	}
 	reader, err := source.OpenLog(ctx, s.cursor.listPositions())
 	if err != nil {
@@ -61,6 +71,21 @@ func Replay(ctx context.Context, source backup.Directory, consumer Consumer, sin
 	}
 	// The last entries may have had no change to send.
 	return s.sendBatch(nil, nil)
+}
+
+// newPartialCutFailure describes a restore point at which an export completes transactions whose parts the log has only later.
+func newPartialCutFailure(ctx context.Context, source backup.Directory, partial *cluster.Cut, advice string) error {
+	getTime := func(cut *cluster.Cut) time.Time { return time.UnixMilli(int64(cut.ClusterTimeMs)) }
+	for cut, count := partial, 0; count < maxSearchedPointCount; count++ {
+		var err error
+		if _, cut, err = source.FindCut(ctx, getTime(cut).Add(-time.Millisecond)); err != nil {
+			break
+		} else if !cut.HasPartialTransactions {
+			advice = fmt.Sprintf("use the time %s, also for an export, or %s", archive.FormatTime(getTime(cut)), advice)
+			break
+		}
+	}
+	return newFailure(CodeInvalid, "the restore point at %s has only parts of some transactions; %s", archive.FormatTime(getTime(partial)), advice)
 }
 
 func describeArchiveError(source backup.Directory, err error) error {

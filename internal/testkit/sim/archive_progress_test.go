@@ -115,7 +115,7 @@ func TestArchive_HasARecentPointWithLeadersInDistantRegions(t *testing.T) {
 func (s *simulation) startCutReader(admin *cluster.Client) *archiveRun {
 	start, err := logreader.TakeCut(s.ctx, admin)
 	require.NoError(s.t, err)
-	reader, run := logreader.Open(s.ctx, admin, logreader.Options{ReaderID: 1, Positions: start.Positions}), &archiveRun{simulation: s}
+	reader, run := logreader.Open(s.ctx, admin, logreader.Options{RetainsEntries: true, Positions: start.Positions}), &archiveRun{simulation: s}
 	run.stop = runInBackground(s.ctx, func(ctx context.Context) {
 		defer reader.Close()
 		for batch, err := reader.Read(ctx); err == nil; batch, err = reader.Read(ctx) {
