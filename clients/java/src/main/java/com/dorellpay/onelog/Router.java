@@ -280,6 +280,8 @@ final class Router {
       return;
     } else if (outcome == Outcome.OUTCOME_APPLIED || outcome == Outcome.OUTCOME_CONDITION_FAILED) {
       retryCredit = Math.min(retryCredit + 1, MAX_RETRY_CREDIT);
+      // If finishCall runs out of memory, the deadline ends the call.
+      call.isUnknown = call.kind == Call.WRITE;
       finishCall(call, response);
       return;
     } else if (renewIdentity(call, error, now)) {
@@ -380,6 +382,7 @@ final class Router {
   }
 
   private void finishCall(Call call, Kv.Response response) {
+    completions.add(() -> call.response.complete(response));
     calls.remove(call);
     outstandingSize -= call.size + CALL_OVERHEAD;
     call.shard.outstandingSize -= call.size + CALL_OVERHEAD;
@@ -387,18 +390,21 @@ final class Router {
     if (call.request.hasSession()) {
       call.shard.releaseSequence(call.request.getSessionOrBuilder().getSequence());
     }
-    completions.add(() -> call.response.complete(response));
   }
 
   private void runTicks() {
     while (!isClosed) {
       LockSupport.parkNanos(Connection.TICK_INTERVAL_MS * 1_000_000L);
-      runLocked(() -> runTick(Timing.getNow()));
-      runLocked(() -> {
-        if (!isClosed && calls.isEmpty() && connections.stream().noneMatch(connection -> connection.isAwaiting)) {
-          hasWork.awaitUninterruptibly();
-        }
-      });
+      try {
+        runLocked(() -> runTick(Timing.getNow()));
+        runLocked(() -> {
+          if (!isClosed && calls.isEmpty() && connections.stream().noneMatch(connection -> connection.isAwaiting)) {
+            hasWork.awaitUninterruptibly();
+          }
+        });
+      } catch (OutOfMemoryError e) {
+        // The application may free memory or threads. A call that has lost its attempt ends at its deadline, in a later tick.
+      }
     }
   }
 
@@ -434,8 +440,8 @@ final class Router {
     if (!ready.isEmpty()) {
       ready.get(ThreadLocalRandom.current().nextInt(ready.size())).sendPing().getGetRoutingBuilder().setKnownVersion(version);
     } else if (!isDiscovering) {
-      isDiscovering = true;
       Timing.startThread("discovery", this::rediscoverRouting);
+      isDiscovering = true;
     }
   }
 
