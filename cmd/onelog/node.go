@@ -42,7 +42,7 @@ interrupting a command only stops its progress output, and repeating it resumes 
 				if err := admin.WaitForAdoption(ctx, addresses); err != nil {
 					return err
 				}
-				return waitForMoves(command, admin)
+				return waitForMoves(command, admin, false)
 			})
 		},
 	}
@@ -128,7 +128,7 @@ func drainNodes(command *cobra.Command, flags *clientFlags, arguments []string, 
 		if !wait {
 			return nil
 		}
-		if err := waitForMoves(command, admin); err != nil {
+		if err := waitForMoves(command, admin, true); err != nil {
 			return err
 		}
 		if !remove {
@@ -161,17 +161,22 @@ func changeFleet(command *cobra.Command, flags *clientFlags, start adminCall, fi
 	return printNodeList(command, flags, admin.WaitForTopology(ctx).GetStatus())
 }
 
-func waitForMoves(command *cobra.Command, admin *cluster.Client) error {
+// waitForMoves leaves the moves that only wait for readers to the cluster, unless awaitsReaders is set.
+func waitForMoves(command *cobra.Command, admin *cluster.Client, awaitsReaders bool) error {
 	start, previous := time.Now(), ""
-	if err := admin.WaitForMoves(command.Context(), func(progress cluster.Progress) {
+	if err := admin.WaitForProgress(command.Context(), func(progress cluster.Progress) bool {
 		line := fmt.Sprintf("%d replicas to copy, %d shards to finish", progress.ReplicaCount, progress.ShardCount)
 		if len(progress.DownNodeIDs) > 0 {
 			line += ", waiting for unreachable nodes " + formatIDs(progress.DownNodeIDs)
+		}
+		if progress.RetainedShardCount > 0 {
+			line += fmt.Sprintf(", of which %d continue within about 5 minutes, once feeds and backups no longer need their old log", progress.RetainedShardCount)
 		}
 		if line != previous {
 			fmt.Fprintf(command.ErrOrStderr(), "%8s  %s\n", time.Since(start).Round(time.Second), line)
 		}
 		previous = line
+		return progress.ShardCount == 0 || !awaitsReaders && progress.AwaitsOnlyReaders()
 	}); err != nil {
 		return fmt.Errorf("the change was accepted and continues in the cluster, but waiting for it failed: %w", err)
 	}

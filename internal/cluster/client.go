@@ -275,15 +275,28 @@ type Progress struct {
 	ShardCount int
 	// ReplicaCount is the number of replicas that remain to be copied.
 	ReplicaCount int
+	// RetainedShardCount of the shards wait for the end of the entries' retention for feeds and archives.
+	RetainedShardCount int
 	// DownNodeIDs are nodes that are down and hold up some of these shards.
 	DownNodeIDs []uint32
 	// stepCount rises with each membership change and each received byte of a snapshot.
 	stepCount uint64
 }
 
+// AwaitsOnlyReaders reports whether all remaining moves continue by themselves within minutes.
+func (p Progress) AwaitsOnlyReaders() bool { return p.RetainedShardCount == p.ShardCount }
+
 // WaitForMoves waits until the cluster matches its plan. A copy may take hours, so
 // only the time in which no membership changes and no snapshot advances counts as time without progress.
 func (c *Client) WaitForMoves(ctx context.Context, onProgress func(Progress)) error {
+	return c.WaitForProgress(ctx, func(progress Progress) bool {
+		onProgress(progress)
+		return progress.ShardCount == 0
+	})
+}
+
+// WaitForProgress is WaitForMoves until isDone.
+func (c *Client) WaitForProgress(ctx context.Context, isDone func(Progress) bool) error {
 	var previous Progress
 	var hasAdvanced bool
 	return Retry(ctx, func() error {
@@ -292,11 +305,11 @@ func (c *Client) WaitForMoves(ctx context.Context, onProgress func(Progress)) er
 			if err != nil {
 				return retry.MarkPermanent(err)
 			}
-			if onProgress(progress); progress.ShardCount == 0 {
+			if isDone(progress) {
 				return nil
 			}
 			hadAdvanced := hasAdvanced
-			hasAdvanced = progress.stepCount > previous.stepCount || progress.ShardCount < previous.ShardCount
+			hasAdvanced = progress.stepCount > previous.stepCount || progress.ShardCount < previous.ShardCount || progress.AwaitsOnlyReaders()
 			previous = progress
 			if err := clock.Sleep(ctx, movePollInterval); err != nil {
 				return err
@@ -338,6 +351,9 @@ func (c *Client) getProgress(ctx context.Context) (Progress, error) {
 	for id, desired := range plan.Topology.Shards {
 		membership, target := survey.Shards[id].Membership, plan.Targets[uint32(id)]
 		if target != nil {
+			if survey.Shards[id].AwaitsReaders(desired.NodeIds, target.NodeIds) {
+				progress.RetainedShardCount++
+			}
 			desired = target
 		}
 		progress.stepCount += membership.GetVersion()

@@ -118,6 +118,9 @@ func (s *store) addReplicaStatus(ctx context.Context, status *nodev1.NodeStatus)
 				described.RecoveredFlushedIndex, described.ReplayedEntryCount = hosted.recoveredIndex, hosted.replayedCount
 				described.TimeAheadMs, described.LacksSpace = hosted.GetTimeAhead(), hosted.LacksSpace()
 				described.Damage = s.engine.GetDamage()[hosted.GetShard()]
+				if hosted.GetShard() != keyspace.MetadataShard {
+					described.FirstIndex, described.FirstRetainedIndex = s.log.GetRetainedRange(hosted.GetShard())
+				}
 				if intent, ageMs := hosted.GetOldestIntent(); intent != nil {
 					described.OldestIntentAgeMs, described.OldestIntentKey = ageMs, intent.Writes[0].Key
 					described.OldestIntentHomeShardId = keyspace.GetShard(uint16(intent.HomeSlot), s.shardCount)

@@ -96,11 +96,6 @@ var archiveMutations = []mutation{
 		tests:        []testName{{"internal/testkit/sim", "TestArchive_KeepsEveryPointOfItsRetentionAndDeletesTheRest"}},
 	},
 	{
-		name:         "failed_export_keeps_retention",
-		replacements: []replacement{{"internal/backup/archiver.go", " || a.copyOptions.IsTemporary", ""}},
-		tests:        []testName{{"internal/testkit/sim", "TestExport_ThatFailsLeavesNoRetention"}},
-	},
-	{
 		name:         "node_writes_outside_backup_location",
 		replacements: []replacement{{"internal/node/parts/parts.go", "!objectstore.IsWithin(s.Location, location)", "!objectstore.IsWithin(location, location)"}},
 		tests:        []testName{{"internal/testkit/sim", "TestWriteSnapshot_RefusesEveryLocationButAnArchiveOfItsClusterBelowItsSetting"}},

@@ -65,7 +65,7 @@ var cutMutations = []mutation{
 	},
 	{
 		name:         "log_ignores_its_readers",
-		replacements: []replacement{{"internal/storage/logstore/readers.go", "found && index < lastIndex", "found && index < lastIndex && false"}},
+		replacements: []replacement{{"internal/storage/logstore/readers.go", "firstIndex <= lastIndex", "firstIndex <= lastIndex && false"}},
 		tests:        []testName{{"internal/testkit/sim", "TestBackup_ResumesAfterADowntimeThatOnlyTheRetentionBudgetCovers"}},
 	},
 	{

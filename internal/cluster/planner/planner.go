@@ -149,6 +149,7 @@ func (p *Planner) Update(plan *adminv1.Plan, polls []Poll, now time.Time) {
 	if hasChanged {
 		p.updateShards()
 	}
+	p.trackReaderWaits(now)
 	p.trackFittingCopysets(now)
 	p.trackShardRates(now)
 }

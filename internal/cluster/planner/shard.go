@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -29,6 +30,9 @@ type shardState struct {
 	// missingReplicaID is a voter that its store has lacked since missingRound.
 	missingReplicaID, missingRound uint64
 	verification                   verification
+	// awaitsReaders stops the shard's move. readerWaitTime is when that move first waited.
+	awaitsReaders  bool
+	readerWaitTime time.Time
 }
 
 // updateShards merges the latest statuses and finds the unsettled shards.
@@ -220,7 +224,7 @@ func (p *Planner) planMove(id uint32, repaired []uint32, learnerCounts map[uint3
 			}
 			return ask(Promote, learner.NodeId)
 		}
-		if nodeID := p.selectLearnerNode(shard, nodeIDs, learnerCounts); nodeID != 0 {
+		if nodeID := p.selectLearnerNode(shard, nodeIDs, learnerCounts); nodeID != 0 && !shard.awaitsReaders {
 			return ask(AddLearner, nodeID)
 		}
 	}

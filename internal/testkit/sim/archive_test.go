@@ -522,7 +522,7 @@ func TestWriteSnapshot_RefusesEveryLocationButAnArchiveOfItsClusterBelowItsSetti
 	})
 }
 
-func TestExport_ThatFailsLeavesNoRetention(t *testing.T) {
+func TestExport_ThatFailsLeavesNoRetentionAfterItsLease(t *testing.T) {
 	options := newOptions()
 	options.retentionBudget = 64 << 20
 	runIdleCluster(t, options, func(s *simulation) {
@@ -533,6 +533,7 @@ func TestExport_ThatFailsLeavesNoRetention(t *testing.T) {
 			IsTemporary: true, OnProgress: func(int, int) { interrupt() },
 		})
 		require.Error(s.t, err)
+		time.Sleep(5*time.Minute + 10*time.Second)
 		const valueSize = 16 << 10
 		for range 8 * options.replayBudget / valueSize {
 			s.applyOnAny(newPut(s.getKey(testedShard, "filler"), strings.Repeat("x", valueSize)), s.nodes...)

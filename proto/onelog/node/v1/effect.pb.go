@@ -233,9 +233,11 @@ func (x *Decision) GetParts() []*Decision_Part {
 type RequestSummary struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The effects remove a record at its deadline, and run its operations.
-	IsExpiry      bool `protobuf:"varint,4,opt,name=is_expiry,json=isExpiry,proto3" json:"is_expiry,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsExpiry bool `protobuf:"varint,4,opt,name=is_expiry,json=isExpiry,proto3" json:"is_expiry,omitempty"`
+	// The effects are a step of the erasure with this idempotency key.
+	ErasureIdempotencyKey []byte `protobuf:"bytes,5,opt,name=erasure_idempotency_key,json=erasureIdempotencyKey,proto3" json:"erasure_idempotency_key,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RequestSummary) Reset() {
@@ -273,6 +275,13 @@ func (x *RequestSummary) GetIsExpiry() bool {
 		return x.IsExpiry
 	}
 	return false
+}
+
+func (x *RequestSummary) GetErasureIdempotencyKey() []byte {
+	if x != nil {
+		return x.ErasureIdempotencyKey
+	}
+	return nil
 }
 
 // RecordExtension is the content of keyspace.Record.Extension.
@@ -607,9 +616,10 @@ const file_onelog_node_v1_effect_proto_rawDesc = "" +
 	"\x04Part\x12\x12\n" +
 	"\x04slot\x18\x01 \x01(\rR\x04slot\x12\x1b\n" +
 	"\tintent_id\x18\x02 \x01(\x04R\bintentId\x12\x1b\n" +
-	"\tlast_slot\x18\x03 \x01(\rR\blastSlot\"?\n" +
+	"\tlast_slot\x18\x03 \x01(\rR\blastSlot\"w\n" +
 	"\x0eRequestSummary\x12\x1b\n" +
-	"\tis_expiry\x18\x04 \x01(\bR\bisExpiryJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x8d\x01\n" +
+	"\tis_expiry\x18\x04 \x01(\bR\bisExpiry\x126\n" +
+	"\x17erasure_idempotency_key\x18\x05 \x01(\fR\x15erasureIdempotencyKeyJ\x04\b\x01\x10\x02J\x04\b\x02\x10\x03J\x04\b\x03\x10\x04\"\x8d\x01\n" +
 	"\x0fRecordExtension\x12\x1f\n" +
 	"\vdeadline_ms\x18\x01 \x01(\x04R\n" +
 	"deadlineMs\x12\x1b\n" +

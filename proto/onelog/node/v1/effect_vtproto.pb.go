@@ -139,6 +139,11 @@ func (m *RequestSummary) CloneVT() *RequestSummary {
 	}
 	r := new(RequestSummary)
 	r.IsExpiry = m.IsExpiry
+	if rhs := m.ErasureIdempotencyKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ErasureIdempotencyKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -353,6 +358,9 @@ func (this *RequestSummary) EqualVT(that *RequestSummary) bool {
 		return false
 	}
 	if this.IsExpiry != that.IsExpiry {
+		return false
+	}
+	if string(this.ErasureIdempotencyKey) != string(that.ErasureIdempotencyKey) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -703,6 +711,13 @@ func (m *RequestSummary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ErasureIdempotencyKey) > 0 {
+		i -= len(m.ErasureIdempotencyKey)
+		copy(dAtA[i:], m.ErasureIdempotencyKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ErasureIdempotencyKey)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.IsExpiry {
 		i--
 		if m.IsExpiry {
@@ -938,6 +953,10 @@ func (m *RequestSummary) SizeVT() (n int) {
 	_ = l
 	if m.IsExpiry {
 		n += 2
+	}
+	l = len(m.ErasureIdempotencyKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1664,6 +1683,40 @@ func (m *RequestSummary) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsExpiry = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasureIdempotencyKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ErasureIdempotencyKey = append(m.ErasureIdempotencyKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.ErasureIdempotencyKey == nil {
+				m.ErasureIdempotencyKey = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2630,6 +2683,37 @@ func (m *RequestSummary) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsExpiry = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasureIdempotencyKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ErasureIdempotencyKey = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -128,7 +128,7 @@ func (x NodeStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_State.Descriptor instead.
 func (NodeStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type ChangeMembershipRequest_Action int32
@@ -184,7 +184,7 @@ func (x ChangeMembershipRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeMembershipRequest_Action.Descriptor instead.
 func (ChangeMembershipRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28, 0}
 }
 
 // The steps of one stream are in this order.
@@ -239,7 +239,7 @@ func (x CutRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CutRequest_Step.Descriptor instead.
 func (CutRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39, 0}
 }
 
 type Empty struct {
@@ -1478,7 +1478,9 @@ type AppliedState struct {
 	ForeignResultCount uint64 `protobuf:"varint,103,opt,name=foreign_result_count,json=foreignResultCount,proto3" json:"foreign_result_count,omitempty"`
 	ForeignResultEndMs uint64 `protobuf:"varint,104,opt,name=foreign_result_end_ms,json=foreignResultEndMs,proto3" json:"foreign_result_end_ms,omitempty"`
 	// Absent unless something is suspended. Format version 5.
-	Suspension    *Suspension `protobuf:"bytes,102,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	Suspension *Suspension `protobuf:"bytes,102,opt,name=suspension,proto3" json:"suspension,omitempty"`
+	// Those of the erasures that have an idempotency key. Format version 6.
+	ErasureKeys   []*ErasureKey `protobuf:"bytes,120,rep,name=erasure_keys,json=erasureKeys,proto3" json:"erasure_keys,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1688,6 +1690,65 @@ func (x *AppliedState) GetSuspension() *Suspension {
 	return nil
 }
 
+func (x *AppliedState) GetErasureKeys() []*ErasureKey {
+	if x != nil {
+		return x.ErasureKeys
+	}
+	return nil
+}
+
+type ErasureKey struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	PartitionKey   []byte                 `protobuf:"bytes,1,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
+	IdempotencyKey []byte                 `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ErasureKey) Reset() {
+	*x = ErasureKey{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErasureKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErasureKey) ProtoMessage() {}
+
+func (x *ErasureKey) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErasureKey.ProtoReflect.Descriptor instead.
+func (*ErasureKey) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ErasureKey) GetPartitionKey() []byte {
+	if x != nil {
+		return x.PartitionKey
+	}
+	return nil
+}
+
+func (x *ErasureKey) GetIdempotencyKey() []byte {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return nil
+}
+
 // GraceBound covers the idempotency records whose grace period is at least grace_ms, and below
 // the next multiple of 30 s that is a power of two.
 type GraceBound struct {
@@ -1701,7 +1762,7 @@ type GraceBound struct {
 
 func (x *GraceBound) Reset() {
 	*x = GraceBound{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1774,7 @@ func (x *GraceBound) String() string {
 func (*GraceBound) ProtoMessage() {}
 
 func (x *GraceBound) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1787,7 @@ func (x *GraceBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GraceBound.ProtoReflect.Descriptor instead.
 func (*GraceBound) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GraceBound) GetGraceMs() uint64 {
@@ -1754,7 +1815,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +1827,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +1840,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *TermStart) GetIndex() uint64 {
@@ -1808,7 +1869,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1881,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1894,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Rewind) GetTimeMs() uint64 {
@@ -1863,7 +1924,7 @@ type ImportFence struct {
 
 func (x *ImportFence) Reset() {
 	*x = ImportFence{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1936,7 @@ func (x *ImportFence) String() string {
 func (*ImportFence) ProtoMessage() {}
 
 func (x *ImportFence) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1949,7 @@ func (x *ImportFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFence.ProtoReflect.Descriptor instead.
 func (*ImportFence) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ImportFence) GetVersion() uint64 {
@@ -1918,7 +1979,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +1991,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2004,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Identity) GetClusterId() uint64 {
@@ -1986,7 +2047,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1998,7 +2059,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2011,7 +2072,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetStatusRequest) GetOmitReplicas() bool {
@@ -2085,13 +2146,16 @@ type ReplicaStatus struct {
 	OldestIntentKey         []byte `protobuf:"bytes,105,opt,name=oldest_intent_key,json=oldestIntentKey,proto3" json:"oldest_intent_key,omitempty"`
 	// The commits that the log has not forgotten.
 	DecisionCount uint32 `protobuf:"varint,104,opt,name=decision_count,json=decisionCount,proto3" json:"decision_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The first entry in the log, and the first that it keeps for a feed, an archive or a backup, or 0.
+	FirstIndex         uint64 `protobuf:"varint,110,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	FirstRetainedIndex uint64 `protobuf:"varint,111,opt,name=first_retained_index,json=firstRetainedIndex,proto3" json:"first_retained_index,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2167,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2180,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaStatus) GetShardId() uint32 {
@@ -2357,6 +2421,20 @@ func (x *ReplicaStatus) GetDecisionCount() uint32 {
 	return 0
 }
 
+func (x *ReplicaStatus) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetFirstRetainedIndex() uint64 {
+	if x != nil {
+		return x.FirstRetainedIndex
+	}
+	return 0
+}
+
 type NodeStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	State NodeStatus_State       `protobuf:"varint,1,opt,name=state,proto3,enum=onelog.node.v1.NodeStatus_State" json:"state,omitempty"`
@@ -2419,7 +2497,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2431,7 +2509,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2444,7 +2522,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *NodeStatus) GetState() NodeStatus_State {
@@ -2710,7 +2788,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2722,7 +2800,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2735,7 +2813,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Load) GetElapsedNs() uint64 {
@@ -2824,7 +2902,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2836,7 +2914,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2849,7 +2927,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *JoinRequest) GetTopology() *Topology {
@@ -2895,7 +2973,7 @@ type ChangeMembershipRequest struct {
 
 func (x *ChangeMembershipRequest) Reset() {
 	*x = ChangeMembershipRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2907,7 +2985,7 @@ func (x *ChangeMembershipRequest) String() string {
 func (*ChangeMembershipRequest) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2920,7 +2998,7 @@ func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembershipRequest.ProtoReflect.Descriptor instead.
 func (*ChangeMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ChangeMembershipRequest) GetShardId() uint32 {
@@ -2968,7 +3046,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2980,7 +3058,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2993,7 +3071,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *TransferLeadershipRequest) GetShardId() uint32 {
@@ -3023,7 +3101,7 @@ type EraseReplicaRequest struct {
 
 func (x *EraseReplicaRequest) Reset() {
 	*x = EraseReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3035,7 +3113,7 @@ func (x *EraseReplicaRequest) String() string {
 func (*EraseReplicaRequest) ProtoMessage() {}
 
 func (x *EraseReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3048,7 +3126,7 @@ func (x *EraseReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseReplicaRequest.ProtoReflect.Descriptor instead.
 func (*EraseReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *EraseReplicaRequest) GetShardId() uint32 {
@@ -3083,7 +3161,7 @@ type EraseStoreRequest struct {
 
 func (x *EraseStoreRequest) Reset() {
 	*x = EraseStoreRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3095,7 +3173,7 @@ func (x *EraseStoreRequest) String() string {
 func (*EraseStoreRequest) ProtoMessage() {}
 
 func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3108,7 +3186,7 @@ func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseStoreRequest.ProtoReflect.Descriptor instead.
 func (*EraseStoreRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EraseStoreRequest) GetStoreId() uint64 {
@@ -3135,7 +3213,7 @@ type TrustDiskRequest struct {
 
 func (x *TrustDiskRequest) Reset() {
 	*x = TrustDiskRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3225,7 @@ func (x *TrustDiskRequest) String() string {
 func (*TrustDiskRequest) ProtoMessage() {}
 
 func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3238,7 @@ func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
 func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *TrustDiskRequest) GetStoreId() uint64 {
@@ -3187,7 +3265,7 @@ type BeginRecoveryRequest struct {
 
 func (x *BeginRecoveryRequest) Reset() {
 	*x = BeginRecoveryRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3199,7 +3277,7 @@ func (x *BeginRecoveryRequest) String() string {
 func (*BeginRecoveryRequest) ProtoMessage() {}
 
 func (x *BeginRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3212,7 +3290,7 @@ func (x *BeginRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*BeginRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *BeginRecoveryRequest) GetStoreId() uint64 {
@@ -3242,7 +3320,7 @@ type RecoveryCondition struct {
 
 func (x *RecoveryCondition) Reset() {
 	*x = RecoveryCondition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3254,7 +3332,7 @@ func (x *RecoveryCondition) String() string {
 func (*RecoveryCondition) ProtoMessage() {}
 
 func (x *RecoveryCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3267,7 +3345,7 @@ func (x *RecoveryCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryCondition.ProtoReflect.Descriptor instead.
 func (*RecoveryCondition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RecoveryCondition) GetRecoveryId() uint64 {
@@ -3295,7 +3373,7 @@ type ReplicaPosition struct {
 
 func (x *ReplicaPosition) Reset() {
 	*x = ReplicaPosition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3385,7 @@ func (x *ReplicaPosition) String() string {
 func (*ReplicaPosition) ProtoMessage() {}
 
 func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3398,7 @@ func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaPosition.ProtoReflect.Descriptor instead.
 func (*ReplicaPosition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReplicaPosition) GetReplicaId() uint64 {
@@ -3354,7 +3432,7 @@ type SetRecoveryTopologyRequest struct {
 
 func (x *SetRecoveryTopologyRequest) Reset() {
 	*x = SetRecoveryTopologyRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3366,7 +3444,7 @@ func (x *SetRecoveryTopologyRequest) String() string {
 func (*SetRecoveryTopologyRequest) ProtoMessage() {}
 
 func (x *SetRecoveryTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3379,7 +3457,7 @@ func (x *SetRecoveryTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRecoveryTopologyRequest.ProtoReflect.Descriptor instead.
 func (*SetRecoveryTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetRecoveryTopologyRequest) GetCondition() *RecoveryCondition {
@@ -3410,7 +3488,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3422,7 +3500,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3435,7 +3513,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ShardRequest) GetShardId() uint32 {
@@ -3462,9 +3540,9 @@ func (x *ShardRequest) GetCondition() *RecoveryCondition {
 type RetainLogRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// The request replaces the earlier one of this reader.
+	// Only a node of format version 5 uses it, to replace the reader's earlier request.
 	ReaderId uint64 `protobuf:"fixed64,2,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
-	// By shard ID, the last entry that the reader does not need. It needs no entry of the other shards.
+	// By shard ID, the last entry that the reader does not need.
 	Indexes       map[uint32]uint64 `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3472,7 +3550,7 @@ type RetainLogRequest struct {
 
 func (x *RetainLogRequest) Reset() {
 	*x = RetainLogRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3484,7 +3562,7 @@ func (x *RetainLogRequest) String() string {
 func (*RetainLogRequest) ProtoMessage() {}
 
 func (x *RetainLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3497,7 +3575,7 @@ func (x *RetainLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainLogRequest.ProtoReflect.Descriptor instead.
 func (*RetainLogRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RetainLogRequest) GetClusterId() uint64 {
@@ -3534,7 +3612,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3546,7 +3624,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3559,7 +3637,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CutRequest) GetClusterId() uint64 {
@@ -3605,7 +3683,7 @@ type CutResponse struct {
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3617,7 +3695,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3630,7 +3708,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CutResponse) GetPositions() []*CutPosition {
@@ -3674,7 +3752,7 @@ type CutPosition struct {
 
 func (x *CutPosition) Reset() {
 	*x = CutPosition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +3764,7 @@ func (x *CutPosition) String() string {
 func (*CutPosition) ProtoMessage() {}
 
 func (x *CutPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +3777,7 @@ func (x *CutPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutPosition.ProtoReflect.Descriptor instead.
 func (*CutPosition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CutPosition) GetShardId() uint32 {
@@ -3750,7 +3828,7 @@ type SnapshotTarget struct {
 
 func (x *SnapshotTarget) Reset() {
 	*x = SnapshotTarget{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3762,7 +3840,7 @@ func (x *SnapshotTarget) String() string {
 func (*SnapshotTarget) ProtoMessage() {}
 
 func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3775,7 +3853,7 @@ func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTarget.ProtoReflect.Descriptor instead.
 func (*SnapshotTarget) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SnapshotTarget) GetClusterId() uint64 {
@@ -3844,7 +3922,7 @@ type InstallProgress struct {
 
 func (x *InstallProgress) Reset() {
 	*x = InstallProgress{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3856,7 +3934,7 @@ func (x *InstallProgress) String() string {
 func (*InstallProgress) ProtoMessage() {}
 
 func (x *InstallProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3869,7 +3947,7 @@ func (x *InstallProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallProgress.ProtoReflect.Descriptor instead.
 func (*InstallProgress) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *InstallProgress) GetIsPulling() bool {
@@ -3893,7 +3971,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3905,7 +3983,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3918,7 +3996,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ReplicaRequest) GetClusterId() uint64 {
@@ -3971,7 +4049,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3983,7 +4061,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3996,7 +4074,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Repair) GetLastKey() []byte {
@@ -4037,7 +4115,7 @@ type RepairPage struct {
 
 func (x *RepairPage) Reset() {
 	*x = RepairPage{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4049,7 +4127,7 @@ func (x *RepairPage) String() string {
 func (*RepairPage) ProtoMessage() {}
 
 func (x *RepairPage) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4062,7 +4140,7 @@ func (x *RepairPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage.ProtoReflect.Descriptor instead.
 func (*RepairPage) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{45}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RepairPage) GetState() *AppliedState {
@@ -4113,7 +4191,7 @@ type EntryBatch struct {
 
 func (x *EntryBatch) Reset() {
 	*x = EntryBatch{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4125,7 +4203,7 @@ func (x *EntryBatch) String() string {
 func (*EntryBatch) ProtoMessage() {}
 
 func (x *EntryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4138,7 +4216,7 @@ func (x *EntryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
 func (*EntryBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{46}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *EntryBatch) GetFirstIndex() uint64 {
@@ -4178,7 +4256,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4190,7 +4268,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4203,7 +4281,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{47}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SnapshotChunk) GetTarget() *SnapshotTarget {
@@ -4253,7 +4331,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4265,7 +4343,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4278,7 +4356,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{48}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetChecksumRequest) GetShardId() uint32 {
@@ -4313,7 +4391,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4325,7 +4403,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4338,7 +4416,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{49}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *Checksum) GetIndex() uint64 {
@@ -4376,7 +4454,7 @@ type RepairPage_Entry struct {
 
 func (x *RepairPage_Entry) Reset() {
 	*x = RepairPage_Entry{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[55]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4388,7 +4466,7 @@ func (x *RepairPage_Entry) String() string {
 func (*RepairPage_Entry) ProtoMessage() {}
 
 func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[55]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4401,7 +4479,7 @@ func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage_Entry.ProtoReflect.Descriptor instead.
 func (*RepairPage_Entry) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{45, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{46, 0}
 }
 
 func (x *RepairPage_Entry) GetKey() []byte {
@@ -4438,7 +4516,7 @@ type RepairPage_Gap struct {
 
 func (x *RepairPage_Gap) Reset() {
 	*x = RepairPage_Gap{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[56]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4450,7 +4528,7 @@ func (x *RepairPage_Gap) String() string {
 func (*RepairPage_Gap) ProtoMessage() {}
 
 func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[56]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4463,7 +4541,7 @@ func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage_Gap.ProtoReflect.Descriptor instead.
 func (*RepairPage_Gap) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{45, 1}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{46, 1}
 }
 
 func (x *RepairPage_Gap) GetFirstKey() []byte {
@@ -4608,7 +4686,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x0eRecoveryOrigin\x12-\n" +
 	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x12!\n" +
 	"\fhistory_term\x18\x03 \x01(\x04R\vhistoryTerm\x12#\n" +
-	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xe9\b\n" +
+	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xa8\t\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -4641,7 +4719,12 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x15foreign_result_end_ms\x18h \x01(\x04R\x12foreignResultEndMs\x12:\n" +
 	"\n" +
 	"suspension\x18f \x01(\v2\x1a.onelog.node.v1.SuspensionR\n" +
-	"suspensionJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"Q\n" +
+	"suspension\x12=\n" +
+	"\ferasure_keys\x18x \x03(\v2\x1a.onelog.node.v1.ErasureKeyR\verasureKeysJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"Z\n" +
+	"\n" +
+	"ErasureKey\x12#\n" +
+	"\rpartition_key\x18\x01 \x01(\fR\fpartitionKey\x12'\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\"Q\n" +
 	"\n" +
 	"GraceBound\x12\x19\n" +
 	"\bgrace_ms\x18\x01 \x01(\x04R\agraceMs\x12(\n" +
@@ -4664,8 +4747,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x10GetStatusRequest\x12#\n" +
 	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\x12$\n" +
 	"\x0eprobed_node_id\x18\n" +
-	" \x01(\rR\fprobedNodeIdJ\x04\b\x02\x10\x03\"\xc9\n" +
-	"\n" +
+	" \x01(\rR\fprobedNodeIdJ\x04\b\x02\x10\x03\"\x9c\v\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +
@@ -4712,7 +4794,10 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x14oldest_intent_age_ms\x18f \x01(\x04R\x11oldestIntentAgeMs\x12<\n" +
 	"\x1boldest_intent_home_shard_id\x18g \x01(\rR\x17oldestIntentHomeShardId\x12*\n" +
 	"\x11oldest_intent_key\x18i \x01(\fR\x0foldestIntentKey\x12%\n" +
-	"\x0edecision_count\x18h \x01(\rR\rdecisionCountJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\xc0\f\n" +
+	"\x0edecision_count\x18h \x01(\rR\rdecisionCount\x12\x1f\n" +
+	"\vfirst_index\x18n \x01(\x04R\n" +
+	"firstIndex\x120\n" +
+	"\x14first_retained_index\x18o \x01(\x04R\x12firstRetainedIndexJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\xc0\f\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -4974,7 +5059,7 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 57)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(NodeStatus_State)(0),               // 1: onelog.node.v1.NodeStatus.State
@@ -4997,53 +5082,54 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*Sighting)(nil),                    // 18: onelog.node.v1.Sighting
 	(*RecoveryOrigin)(nil),              // 19: onelog.node.v1.RecoveryOrigin
 	(*AppliedState)(nil),                // 20: onelog.node.v1.AppliedState
-	(*GraceBound)(nil),                  // 21: onelog.node.v1.GraceBound
-	(*TermStart)(nil),                   // 22: onelog.node.v1.TermStart
-	(*Rewind)(nil),                      // 23: onelog.node.v1.Rewind
-	(*ImportFence)(nil),                 // 24: onelog.node.v1.ImportFence
-	(*Identity)(nil),                    // 25: onelog.node.v1.Identity
-	(*GetStatusRequest)(nil),            // 26: onelog.node.v1.GetStatusRequest
-	(*ReplicaStatus)(nil),               // 27: onelog.node.v1.ReplicaStatus
-	(*NodeStatus)(nil),                  // 28: onelog.node.v1.NodeStatus
-	(*Load)(nil),                        // 29: onelog.node.v1.Load
-	(*JoinRequest)(nil),                 // 30: onelog.node.v1.JoinRequest
-	(*ChangeMembershipRequest)(nil),     // 31: onelog.node.v1.ChangeMembershipRequest
-	(*TransferLeadershipRequest)(nil),   // 32: onelog.node.v1.TransferLeadershipRequest
-	(*EraseReplicaRequest)(nil),         // 33: onelog.node.v1.EraseReplicaRequest
-	(*EraseStoreRequest)(nil),           // 34: onelog.node.v1.EraseStoreRequest
-	(*TrustDiskRequest)(nil),            // 35: onelog.node.v1.TrustDiskRequest
-	(*BeginRecoveryRequest)(nil),        // 36: onelog.node.v1.BeginRecoveryRequest
-	(*RecoveryCondition)(nil),           // 37: onelog.node.v1.RecoveryCondition
-	(*ReplicaPosition)(nil),             // 38: onelog.node.v1.ReplicaPosition
-	(*SetRecoveryTopologyRequest)(nil),  // 39: onelog.node.v1.SetRecoveryTopologyRequest
-	(*ShardRequest)(nil),                // 40: onelog.node.v1.ShardRequest
-	(*RetainLogRequest)(nil),            // 41: onelog.node.v1.RetainLogRequest
-	(*CutRequest)(nil),                  // 42: onelog.node.v1.CutRequest
-	(*CutResponse)(nil),                 // 43: onelog.node.v1.CutResponse
-	(*CutPosition)(nil),                 // 44: onelog.node.v1.CutPosition
-	(*SnapshotTarget)(nil),              // 45: onelog.node.v1.SnapshotTarget
-	(*InstallProgress)(nil),             // 46: onelog.node.v1.InstallProgress
-	(*ReplicaRequest)(nil),              // 47: onelog.node.v1.ReplicaRequest
-	(*Repair)(nil),                      // 48: onelog.node.v1.Repair
-	(*RepairPage)(nil),                  // 49: onelog.node.v1.RepairPage
-	(*EntryBatch)(nil),                  // 50: onelog.node.v1.EntryBatch
-	(*SnapshotChunk)(nil),               // 51: onelog.node.v1.SnapshotChunk
-	(*GetChecksumRequest)(nil),          // 52: onelog.node.v1.GetChecksumRequest
-	(*Checksum)(nil),                    // 53: onelog.node.v1.Checksum
-	nil,                                 // 54: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
-	nil,                                 // 55: onelog.node.v1.NodeStatus.CountersEntry
-	nil,                                 // 56: onelog.node.v1.RecoveryCondition.ReplicasEntry
-	nil,                                 // 57: onelog.node.v1.RetainLogRequest.IndexesEntry
-	nil,                                 // 58: onelog.node.v1.CutResponse.LeaderNodeIdsEntry
-	(*RepairPage_Entry)(nil),            // 59: onelog.node.v1.RepairPage.Entry
-	(*RepairPage_Gap)(nil),              // 60: onelog.node.v1.RepairPage.Gap
-	(*Intent)(nil),                      // 61: onelog.node.v1.Intent
-	(*Decision)(nil),                    // 62: onelog.node.v1.Decision
-	(*Suspension)(nil),                  // 63: onelog.node.v1.Suspension
+	(*ErasureKey)(nil),                  // 21: onelog.node.v1.ErasureKey
+	(*GraceBound)(nil),                  // 22: onelog.node.v1.GraceBound
+	(*TermStart)(nil),                   // 23: onelog.node.v1.TermStart
+	(*Rewind)(nil),                      // 24: onelog.node.v1.Rewind
+	(*ImportFence)(nil),                 // 25: onelog.node.v1.ImportFence
+	(*Identity)(nil),                    // 26: onelog.node.v1.Identity
+	(*GetStatusRequest)(nil),            // 27: onelog.node.v1.GetStatusRequest
+	(*ReplicaStatus)(nil),               // 28: onelog.node.v1.ReplicaStatus
+	(*NodeStatus)(nil),                  // 29: onelog.node.v1.NodeStatus
+	(*Load)(nil),                        // 30: onelog.node.v1.Load
+	(*JoinRequest)(nil),                 // 31: onelog.node.v1.JoinRequest
+	(*ChangeMembershipRequest)(nil),     // 32: onelog.node.v1.ChangeMembershipRequest
+	(*TransferLeadershipRequest)(nil),   // 33: onelog.node.v1.TransferLeadershipRequest
+	(*EraseReplicaRequest)(nil),         // 34: onelog.node.v1.EraseReplicaRequest
+	(*EraseStoreRequest)(nil),           // 35: onelog.node.v1.EraseStoreRequest
+	(*TrustDiskRequest)(nil),            // 36: onelog.node.v1.TrustDiskRequest
+	(*BeginRecoveryRequest)(nil),        // 37: onelog.node.v1.BeginRecoveryRequest
+	(*RecoveryCondition)(nil),           // 38: onelog.node.v1.RecoveryCondition
+	(*ReplicaPosition)(nil),             // 39: onelog.node.v1.ReplicaPosition
+	(*SetRecoveryTopologyRequest)(nil),  // 40: onelog.node.v1.SetRecoveryTopologyRequest
+	(*ShardRequest)(nil),                // 41: onelog.node.v1.ShardRequest
+	(*RetainLogRequest)(nil),            // 42: onelog.node.v1.RetainLogRequest
+	(*CutRequest)(nil),                  // 43: onelog.node.v1.CutRequest
+	(*CutResponse)(nil),                 // 44: onelog.node.v1.CutResponse
+	(*CutPosition)(nil),                 // 45: onelog.node.v1.CutPosition
+	(*SnapshotTarget)(nil),              // 46: onelog.node.v1.SnapshotTarget
+	(*InstallProgress)(nil),             // 47: onelog.node.v1.InstallProgress
+	(*ReplicaRequest)(nil),              // 48: onelog.node.v1.ReplicaRequest
+	(*Repair)(nil),                      // 49: onelog.node.v1.Repair
+	(*RepairPage)(nil),                  // 50: onelog.node.v1.RepairPage
+	(*EntryBatch)(nil),                  // 51: onelog.node.v1.EntryBatch
+	(*SnapshotChunk)(nil),               // 52: onelog.node.v1.SnapshotChunk
+	(*GetChecksumRequest)(nil),          // 53: onelog.node.v1.GetChecksumRequest
+	(*Checksum)(nil),                    // 54: onelog.node.v1.Checksum
+	nil,                                 // 55: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	nil,                                 // 56: onelog.node.v1.NodeStatus.CountersEntry
+	nil,                                 // 57: onelog.node.v1.RecoveryCondition.ReplicasEntry
+	nil,                                 // 58: onelog.node.v1.RetainLogRequest.IndexesEntry
+	nil,                                 // 59: onelog.node.v1.CutResponse.LeaderNodeIdsEntry
+	(*RepairPage_Entry)(nil),            // 60: onelog.node.v1.RepairPage.Entry
+	(*RepairPage_Gap)(nil),              // 61: onelog.node.v1.RepairPage.Gap
+	(*Intent)(nil),                      // 62: onelog.node.v1.Intent
+	(*Decision)(nil),                    // 63: onelog.node.v1.Decision
+	(*Suspension)(nil),                  // 64: onelog.node.v1.Suspension
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
-	54, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	55, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
 	6,  // 2: onelog.node.v1.NodeDescriptor.adoption_token:type_name -> onelog.node.v1.AdoptionToken
 	5,  // 3: onelog.node.v1.Topology.nodes:type_name -> onelog.node.v1.NodeDescriptor
 	8,  // 4: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
@@ -5057,91 +5143,92 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	16, // 12: onelog.node.v1.ExpiryDelay.voter_clocks:type_name -> onelog.node.v1.VoterClock
 	18, // 13: onelog.node.v1.Absence.sightings:type_name -> onelog.node.v1.Sighting
 	14, // 14: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
-	24, // 15: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
-	23, // 16: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
-	23, // 17: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
-	21, // 18: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
-	22, // 19: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
-	61, // 20: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
-	62, // 21: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
-	63, // 22: onelog.node.v1.AppliedState.suspension:type_name -> onelog.node.v1.Suspension
-	14, // 23: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
-	1,  // 24: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
-	5,  // 25: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
-	27, // 26: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	55, // 27: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
-	29, // 28: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
-	7,  // 29: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
-	9,  // 30: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
-	2,  // 31: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
-	14, // 32: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	56, // 33: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
-	37, // 34: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	9,  // 35: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
-	37, // 36: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	57, // 37: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
-	3,  // 38: onelog.node.v1.CutRequest.step:type_name -> onelog.node.v1.CutRequest.Step
-	44, // 39: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
-	58, // 40: onelog.node.v1.CutResponse.leader_node_ids:type_name -> onelog.node.v1.CutResponse.LeaderNodeIdsEntry
-	13, // 41: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
-	37, // 42: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
-	48, // 43: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
-	20, // 44: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
-	59, // 45: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
-	60, // 46: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
-	45, // 47: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	20, // 48: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	7,  // 49: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
-	38, // 50: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
-	26, // 51: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	30, // 52: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	30, // 53: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	9,  // 54: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	4,  // 55: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	31, // 56: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	32, // 57: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	33, // 58: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	34, // 59: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	35, // 60: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	36, // 61: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
-	39, // 62: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	51, // 63: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	47, // 64: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	47, // 65: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
-	47, // 66: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	41, // 67: onelog.node.v1.Node.RetainLog:input_type -> onelog.node.v1.RetainLogRequest
-	40, // 68: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	42, // 69: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
-	40, // 70: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	52, // 71: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	4,  // 72: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	28, // 73: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	4,  // 74: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	4,  // 75: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	4,  // 76: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	9,  // 77: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	14, // 78: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	4,  // 79: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	4,  // 80: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	4,  // 81: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	4,  // 82: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	4,  // 83: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	4,  // 84: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	46, // 85: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	51, // 86: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	49, // 87: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
-	50, // 88: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	4,  // 89: onelog.node.v1.Node.RetainLog:output_type -> onelog.node.v1.Empty
-	51, // 90: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	43, // 91: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
-	53, // 92: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	53, // 93: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	4,  // 94: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	73, // [73:95] is the sub-list for method output_type
-	51, // [51:73] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	25, // 15: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
+	24, // 16: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
+	24, // 17: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
+	22, // 18: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
+	23, // 19: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
+	62, // 20: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
+	63, // 21: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
+	64, // 22: onelog.node.v1.AppliedState.suspension:type_name -> onelog.node.v1.Suspension
+	21, // 23: onelog.node.v1.AppliedState.erasure_keys:type_name -> onelog.node.v1.ErasureKey
+	14, // 24: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
+	1,  // 25: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
+	5,  // 26: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
+	28, // 27: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
+	56, // 28: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	30, // 29: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
+	7,  // 30: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
+	9,  // 31: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
+	2,  // 32: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
+	14, // 33: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
+	57, // 34: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	38, // 35: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	9,  // 36: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
+	38, // 37: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	58, // 38: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
+	3,  // 39: onelog.node.v1.CutRequest.step:type_name -> onelog.node.v1.CutRequest.Step
+	45, // 40: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
+	59, // 41: onelog.node.v1.CutResponse.leader_node_ids:type_name -> onelog.node.v1.CutResponse.LeaderNodeIdsEntry
+	13, // 42: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	38, // 43: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
+	49, // 44: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
+	20, // 45: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
+	60, // 46: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
+	61, // 47: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
+	46, // 48: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	20, // 49: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	7,  // 50: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
+	39, // 51: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	27, // 52: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	31, // 53: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	31, // 54: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	9,  // 55: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	4,  // 56: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	32, // 57: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	33, // 58: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	34, // 59: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	35, // 60: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	36, // 61: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	37, // 62: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	40, // 63: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	52, // 64: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	48, // 65: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	48, // 66: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
+	48, // 67: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	42, // 68: onelog.node.v1.Node.RetainLog:input_type -> onelog.node.v1.RetainLogRequest
+	41, // 69: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	43, // 70: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
+	41, // 71: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	53, // 72: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	4,  // 73: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	29, // 74: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	4,  // 75: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	4,  // 76: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	4,  // 77: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	9,  // 78: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	14, // 79: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	4,  // 80: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	4,  // 81: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	4,  // 82: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	4,  // 83: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	4,  // 84: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	4,  // 85: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	47, // 86: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	52, // 87: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	50, // 88: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
+	51, // 89: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	4,  // 90: onelog.node.v1.Node.RetainLog:output_type -> onelog.node.v1.Empty
+	52, // 91: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	44, // 92: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
+	54, // 93: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	54, // 94: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	4,  // 95: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	74, // [74:96] is the sub-list for method output_type
+	52, // [52:74] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -5156,7 +5243,7 @@ func file_onelog_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   57,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
