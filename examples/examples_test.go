@@ -138,6 +138,8 @@ func TestStatement_ListsEachPostOnceAndNewestFirst(t *testing.T) {
 	b.requireError("cancelled", statement, "post alice e5 -10")
 	b.requireError("insufficient funds", statement, "post alice e6 -61")
 	b.requireError("does not exist", statement, "post bob e7 10")
+	b.RequireSuccess("put", "--", "{acct:carol}/balance", "-50")
+	b.requireOutput("posted: balance -20", statement, "post carol salary 30")
 	b.RequireSuccess("put", "{acct:alice}/frozen", "")
 	b.requireError("frozen", statement, "post alice e8 10")
 

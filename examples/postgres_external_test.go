@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"os/user"
 	"path/filepath"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -23,6 +24,8 @@ import (
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 	"github.com/dorellpay/onelog/internal/testkit/feedtest"
 )
+
+var exportedRecord = regexp.MustCompile(`(?m)^.*"key".*$`)
 
 // startPostgres runs Debian's server on a Unix socket, and returns its URL.
 func startPostgres(t *testing.T) string {
@@ -115,6 +118,16 @@ func TestExternalPostgres_BalancesAtEachCommitAndEqualsTheStoreAfterKills(t *tes
 	b.RequireSuccess("delete", "deleted")
 	b.RequireSuccess("put", "expired", "x", "--ttl", "1ms")
 	b.RequireSuccess("put", "last", "\xff")
+	// The hold stays after its expiry, because its refund cannot apply.
+	b.RequireSuccess("put", "{hold}/balance", "text")
+	_, err = store.Put(ctx, "{hold}/1", nil, client.WithTTL(time.Millisecond), client.OnExpiry(client.Increment("{hold}/balance", 25)))
+	require.NoError(t, err)
+	// A restart does not wait for a query of the view.
+	query, err := pgx.Connect(ctx, url)
+	require.NoError(t, err)
+	defer query.Close(ctx)
+	_, err = query.Exec(ctx, "BEGIN; SELECT FROM live_records")
+	require.NoError(t, err)
 	defer startMirror()()
 
 	devtest.WaitUntil(t, "the table equals an export", func() bool {
@@ -128,6 +141,6 @@ func TestExternalPostgres_BalancesAtEachCommitAndEqualsTheStoreAfterKills(t *tes
 			return nil
 		})
 		require.NoError(t, err)
-		return isEqual && rowCount == strings.Count(b.RequireSuccess("export", "-"), `"key"`)
+		return isEqual && rowCount == len(exportedRecord.FindAllString(b.RequireSuccess("export", "-"), -1))
 	})
 }

@@ -24,9 +24,13 @@ func (a account) postEntry(ctx context.Context, entryID, amountText string) erro
 	if err != nil {
 		return fmt.Errorf("amount %q is not an integer", amountText)
 	}
+	options := []client.Option{client.IfPresent()}
+	if amount < 0 {
+		options = append(options, client.WithMin(0))
+	}
 	records, err := a.store.Transact(ctx, []client.Operation{
 		client.Check(a.tag+"/frozen", client.IfAbsent()),
-		client.Increment(a.tag+"/balance", amount, client.IfPresent(), client.WithMin(0)),
+		client.Increment(a.tag+"/balance", amount, options...),
 		client.Append(a.tag+"/entries/", fmt.Appendf(nil, "%+d %s", amount, entryID)),
 	}, client.WithIdempotencyKey("post/"+entryID))
 	decline, isDeclined := errors.AsType[*client.ConditionError](err)

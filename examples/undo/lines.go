@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 )
 
 // record is a line of an export, or one change of the feed.
@@ -44,6 +45,26 @@ type changeLine struct {
 	IdempotencyKey string   `json:"idempotency_key"`
 	TransactionID  string   `json:"transaction_id"`
 	Changes        []record `json:"changes"`
+	// A line that begins an erasure has its partition key, and no changes.
+	ErasedPartitionKey       string `json:"erased_partition_key"`
+	ErasedPartitionKeyBase64 []byte `json:"erased_partition_key_base64"`
+}
+
+func (l changeLine) getErasedPartitionKey() string {
+	return l.ErasedPartitionKey + string(l.ErasedPartitionKeyBase64)
+}
+
+func (l changeLine) getErasureID() string {
+	return fmt.Sprintf("%s/%s/%s", l.Shard, l.Index, l.getErasedPartitionKey())
+}
+
+// getPartitionKey returns the text between the first pair of braces, or else the whole key.
+func getPartitionKey(key string) string {
+	_, rest, _ := strings.Cut(key, "{")
+	if partitionKey, _, isClosed := strings.Cut(rest, "}"); isClosed && partitionKey != "" {
+		return partitionKey
+	}
+	return key
 }
 
 // getRequestID is the same for all parts of a transaction, and however a tool has formatted the line.

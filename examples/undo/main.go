@@ -49,10 +49,18 @@ func runCommand(isApplied bool, counters string, paths []string) error {
 		}
 		defer store.Close()
 		applyReversal = func(next *reversal) error {
-			ctx, cancel := context.WithTimeout(context.Background(), timeout)
-			defer cancel()
-			_, err := store.Transact(ctx, next.operations, client.WithIdempotencyKey("undo/"+next.id), client.WithRetention(retention))
-			return err
+			idempotencyKey := "undo/" + next.id
+			for index, operations := range next.splitOperations() {
+				ctx, cancel := context.WithTimeout(context.Background(), timeout)
+				_, err := store.Transact(ctx, operations, client.WithIdempotencyKey(idempotencyKey), client.WithRetention(retention))
+				if cancel(); err != nil && index > 0 {
+					return fmt.Errorf("after %d applied parts: %w", index, err)
+				} else if err != nil {
+					return err
+				}
+				idempotencyKey = fmt.Sprintf("undo/%s/%d", next.id, index+1)
+			}
+			return nil
 		}
 	}
 	conflictCount := 0
