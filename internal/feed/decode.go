@@ -54,8 +54,8 @@ func appendMessage[T any](list *[]*T) *T {
 // ReleaseBatch lets a later batch of this process reuse the messages of one that nothing refers to any more.
 func ReleaseBatch(batch *onelogv1.ChangeBatch) {
 	for _, set := range batch.ChangeSets {
-		// The pool would keep the key's array, which is a whole response.
-		if set.IdempotencyKey = nil; len(set.Changes) > maxPooledChangeCount {
+		// The pool would keep a key's array, which is a whole response.
+		if set.IdempotencyKey, set.ErasedPartitionKey = nil, nil; len(set.Changes) > maxPooledChangeCount {
 			set.Changes = nil
 		}
 	}
@@ -88,7 +88,7 @@ func (b *batchBuilder) addChange(set *onelogv1.ChangeSet, key, encodedRecord []b
 func (b *batchBuilder) addEntry(shardID uint32, entry *raftpb.Entry) error {
 	var current requestState
 	var recordErr error
-	err := kv.VisitChanges(entry, func(change kv.Change) {
+	err := kv.VisitChangesAndErasures(entry, func(change kv.Change) {
 		if change.RequestNumber != current.number {
 			current = requestState{number: change.RequestNumber}
 			recordErr = cmp.Or(recordErr, current.summary.UnmarshalVT(change.Summary))
@@ -115,11 +115,34 @@ func (b *batchBuilder) addEntry(shardID uint32, entry *raftpb.Entry) error {
 			b.addIdempotencyKey(current.changeSet, key)
 		}
 		current.hasDataRecord = current.hasDataRecord || kind.IsUserData()
-	})
+		if erasureKey := current.summary.ErasureIdempotencyKey; erasureKey != nil && current.changeSet != nil {
+			if current.changeSet.IdempotencyKey = erasureKey; current.hasHiddenKeys {
+				current.changeSet.IdempotencyKey = nil
+			}
+		}
+	}, func(erasure kv.Erasure) { b.addErasure(shardID, entry.GetIndex(), erasure) })
 	if err = cmp.Or(err, recordErr); err != nil {
 		return fmt.Errorf("shard %d, index %d: %w", shardID, entry.GetIndex(), err)
 	}
 	return nil
+}
+
+// addErasure adds a change set without changes, if the prefix covers the partition key or is within that partition.
+func (b *batchBuilder) addErasure(shardID uint32, index uint64, erasure kv.Erasure) {
+	_, hasPartitionKey := keyspace.FindHashTag(b.prefix)
+	hashTag := slices.Concat([]byte("{"), erasure.PartitionKey, []byte("}"))
+	if bytes.ContainsRune(erasure.PartitionKey, '}') {
+		// No braces can enclose it, so it is the partition's only key.
+		hashTag = erasure.PartitionKey
+	}
+	if !bytes.HasPrefix(hashTag, b.prefix) && !(hasPartitionKey && bytes.Equal(keyspace.GetPartitionKey(b.prefix), erasure.PartitionKey)) {
+		return
+	}
+	set := b.addChangeSet(shardID, index, erasure.ShardTime)
+	set.ErasedPartitionKey, b.sizeBytes = erasure.PartitionKey, b.sizeBytes+len(hashTag)+len(erasure.IdempotencyKey)+changeOverhead
+	if b.mayRead == nil || b.mayRead(hashTag) {
+		set.IdempotencyKey = erasure.IdempotencyKey
+	}
 }
 
 // addIdempotencyKey takes the key of an idempotency record. Its partition key may be another tenant's, which the request has only read.

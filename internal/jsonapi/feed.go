@@ -31,6 +31,9 @@ func AppendChangeLines(lines []byte, batch *onelogv1.ChangeBatch, hasCursor bool
 		if set.TransactionId != 0 {
 			lines = append(hex.AppendEncode(append(lines, `,"transaction_id":"`...), binary.BigEndian.AppendUint64(nil, set.TransactionId)), '"')
 		}
+		if len(set.ErasedPartitionKey) > 0 {
+			lines = appendBytesField(lines, "erased_partition_key", set.ErasedPartitionKey)
+		}
 		if set.IsSnapshot {
 			lines = append(lines, `,"snapshot":true`...)
 		}

@@ -46,6 +46,9 @@ const (
 	tagSuspension byte = 22
 	// tagForeignResult has the kind and the expiry of a record with a foreign result: see foreignResults.
 	tagForeignResult byte = 23
+
+	// tagKeyedErasure is tagErasure with the request's idempotency key, and entryReader reports it as that. It needs format version 6.
+	tagKeyedErasure byte = 30
 )
 
 // effect is one change of a shard's state. Only the fields of its tag are valid.

@@ -67,6 +67,18 @@ type Change struct {
 // VisitChanges passes visit each record that a log entry writes, in order. It needs no state, because
 // entries hold whole records. After an error, the caller discards the changes of that entry.
 func VisitChanges(entry *raftpb.Entry, visit func(Change)) error {
+	return VisitChangesAndErasures(entry, visit, func(Erasure) {})
+}
+
+// Erasure is the start of a partition's erasure, whose deletions are in later entries. Its slices alias the entry.
+type Erasure struct {
+	// IdempotencyKey is empty without one, and before format version 6.
+	PartitionKey, IdempotencyKey []byte
+	ShardTime                    uint64
+}
+
+// VisitChangesAndErasures is VisitChanges that also visits each erasure that the entry begins.
+func VisitChangesAndErasures(entry *raftpb.Entry, visit func(Change), visitErasure func(Erasure)) error {
 	data := GetEntryData(entry)
 	if len(data) == 0 {
 		return nil
@@ -82,6 +94,8 @@ func VisitChanges(entry *raftpb.Entry, visit func(Change)) error {
 		case tagRecord:
 			change.Key, change.Record, change.IsIncrement, change.Delta = next.key, next.record, next.isIncrement, next.delta
 			visit(change)
+		case tagErasure:
+			visitErasure(Erasure{PartitionKey: next.key, IdempotencyKey: next.message, ShardTime: reader.shardTime})
 		}
 	}
 	return reader.getError()
@@ -120,7 +134,9 @@ func (r *entryReader) readEffect(next *effect) bool {
 	case tagSuspension:
 		next.message = r.decoder.ReadBytes()
 	case tagErasure, tagNoErasure:
-		next.key = r.decoder.ReadBytes()
+		next.key, next.message = r.decoder.ReadBytes(), nil
+	case tagKeyedErasure:
+		next.tag, next.key, next.message = tagErasure, r.decoder.ReadBytes(), r.decoder.ReadBytes()
 	case tagForeignResult:
 		next.kind, next.expiresAt = keyspace.Kind(r.decoder.ReadUint8()), r.decoder.ReadUvarint()
 	case tagResolution, tagNoDecision:

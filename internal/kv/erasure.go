@@ -8,11 +8,15 @@ import (
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/wire"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 // maxErasureCount bounds the partitions that a shard erases at once. Further requests wait.
 const maxErasureCount = 16
+
+// erasureKeyFormatVersion is the first format version with tagKeyedErasure.
+const erasureKeyFormatVersion = 6
 
 // erasureList holds the partition keys that a shard is erasing, oldest first. It is immutable.
 //
@@ -60,13 +64,27 @@ func (l erasureList) applyEffect(tag byte, partitionKey []byte) (erasureList, er
 
 func (s *State) applyErasure(next *effect) (err error) {
 	s.erasures, err = s.erasures.applyEffect(next.tag, next.key)
+	if len(next.message) > 0 {
+		s.erasureKeys = append(slices.Clip(s.erasureKeys), &nodev1.ErasureKey{PartitionKey: bytes.Clone(next.key), IdempotencyKey: bytes.Clone(next.message)})
+	}
 	if next.tag == tagNoErasure {
+		s.erasureKeys = slices.DeleteFunc(slices.Clone(s.erasureKeys), func(key *nodev1.ErasureKey) bool { return bytes.Equal(key.PartitionKey, next.key) })
 		// The results of sessions name no partition, so they keep its values until they expire.
 		previousEnd := s.erasureEndMs
 		s.extendErasureEnd(max(s.time.Deadline, s.sessions.getLastExpiry()) + 1)
 		s.extendErasureEnd(previousEnd + 1)
 	}
 	return err
+}
+
+// findErasureKey returns the idempotency key of a listed partition's erasure, or nil.
+func (s *State) findErasureKey(partitionKey []byte) []byte {
+	for _, key := range s.erasureKeys {
+		if bytes.Equal(key.PartitionKey, partitionKey) {
+			return key.IdempotencyKey
+		}
+	}
+	return nil
 }
 
 // extendErasureEnd takes a deadline time at which values to purge expire. An idle leader logs that time.
@@ -99,16 +117,24 @@ func (e *Evaluator) MustAwaitErasure(task *Task) bool {
 }
 
 func (e *Evaluator) executeErase(task *Task) *onelogv1.Response {
-	e.logErasure(tagErasure, keyspace.GetPartitionKey(task.Request.Operations[0].Key))
+	var idempotencyKey []byte
+	if e.host.GetFormatVersion() >= erasureKeyFormatVersion {
+		idempotencyKey = getStoredIdempotencyKey(task.Request.Idempotency)
+	}
+	e.logErasure(tagErasure, keyspace.GetPartitionKey(task.Request.Operations[0].Key), idempotencyKey)
 	return newResponse(request.Applied, 1)
 }
 
-func (e *Evaluator) logErasure(tag byte, partitionKey []byte) {
+func (e *Evaluator) logErasure(tag byte, partitionKey, idempotencyKey []byte) {
 	erasures, err := e.erasures.applyEffect(tag, partitionKey)
 	if err != nil {
 		panic(fmt.Sprintf("log an erasure: %v", err))
 	}
-	e.erasures, e.entry = erasures, wire.AppendBytes(append(e.entry, tag), partitionKey)
+	if e.erasures = erasures; len(idempotencyKey) == 0 {
+		e.entry = wire.AppendBytes(append(e.entry, tag), partitionKey)
+	} else {
+		e.entry = wire.AppendBytes(wire.AppendBytes(append(e.entry, tagKeyedErasure), partitionKey), idempotencyKey)
+	}
 }
 
 // eraseResult returns the value of an idempotency record without anything that the response has of a record. It

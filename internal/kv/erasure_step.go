@@ -128,6 +128,7 @@ func (e *Evaluator) logErasureStep(step *erasureStep, now uint64, scratch *Scrat
 		e.OpenEntry(now)
 		e.removeFence()
 		e.beginRequest()
+		e.summary.erasureKey = e.state.findErasureKey(position.partitionKey)
 	}
 	for _, change := range step.changes {
 		scratch.key, scratch.record = append(scratch.key[:0], change[0]...), append(scratch.record[:0], change[1]...)
@@ -138,7 +139,7 @@ func (e *Evaluator) logErasureStep(step *erasureStep, now uint64, scratch *Scrat
 			e.timers.blockedKey = nil
 		}
 		e.OpenEntry(now)
-		e.logErasure(tagNoErasure, position.partitionKey)
+		e.logErasure(tagNoErasure, position.partitionKey, nil)
 		position = erasurePosition{}
 	}
 	e.erasurePosition = position

@@ -149,3 +149,11 @@ func (t *Task) DescribeReadError(err error) string {
 	}
 	return fmt.Sprintf("key %.128q: %v", t.Request.Operations[index].Key, err)
 }
+
+// getStoredIdempotencyKey returns the key under which a write stores its result. idempotency may be nil.
+func getStoredIdempotencyKey(idempotency *onelogv1.Idempotency) []byte {
+	if idempotency.GetStoreUnderAlternateKey() {
+		return idempotency.AlternateKey
+	}
+	return idempotency.GetKey()
+}

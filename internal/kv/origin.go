@@ -43,10 +43,7 @@ func (e *Evaluator) EncodeOrigin(task *Task, historyNumber uint64) []byte {
 	if idempotency == nil {
 		return binary.AppendUvarint(nil, historyNumber)
 	}
-	partitionKey, key := keyspace.GetPartitionKey(task.Request.Operations[0].Key), idempotency.Key
-	if idempotency.StoreUnderAlternateKey {
-		key = idempotency.AlternateKey
-	}
+	partitionKey, key := keyspace.GetPartitionKey(task.Request.Operations[0].Key), getStoredIdempotencyKey(idempotency)
 	encoded := binary.AppendUvarint(make([]byte, 0, 2*binary.MaxVarintLen64+2+len(partitionKey)+len(key)), historyNumber)
 	encoded = binary.AppendUvarint(encoded, e.getMeasuredTime()+request.GetRetentionMs(idempotency))
 	return append(wire.AppendBytes(encoded, partitionKey), key...)

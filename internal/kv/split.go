@@ -52,6 +52,7 @@ func (s Split) ConvertState(parent *nodev1.AppliedState) *nodev1.AppliedState {
 		state.TimerPrefix = s.GetTimerPrefix()
 	}
 	state.Erasures = slices.DeleteFunc(state.Erasures, func(key []byte) bool { return !s.hasSlot(keyspace.GetSlot(key)) })
+	state.ErasureKeys = slices.DeleteFunc(state.ErasureKeys, func(key *nodev1.ErasureKey) bool { return !s.hasSlot(keyspace.GetSlot(key.PartitionKey)) })
 	state.Intents = slices.DeleteFunc(state.Intents, func(intent *nodev1.Intent) bool {
 		intent.Writes = slices.DeleteFunc(intent.Writes, func(write *nodev1.Intent_Write) bool { return !s.hasSlot(keyspace.GetSlot(write.Key)) })
 		return len(intent.Writes) == 0

@@ -47,6 +47,7 @@ type State struct {
 	firstNewTimerMs uint64
 
 	erasures       erasureList
+	erasureKeys    []*nodev1.ErasureKey
 	erasureEndMs   uint64
 	foreignResults foreignResults
 	// suspension is immutable, or nil.
@@ -73,6 +74,7 @@ func NewState(applied *nodev1.AppliedState) (*State, error) {
 		timerPrefix:  applied.TimerPrefix,
 		transactions: newTransactionTable(applied),
 		erasures:     applied.Erasures,
+		erasureKeys:  applied.ErasureKeys,
 		erasureEndMs: applied.ErasureEndMs,
 		suspension:   applied.Suspension,
 
@@ -171,6 +173,7 @@ func (s *State) Export() *nodev1.AppliedState {
 		Sessions:       s.sessions.encodeSessions(s.time.Deadline),
 		TimerPrefix:    s.timerPrefix,
 		Erasures:       s.erasures,
+		ErasureKeys:    s.erasureKeys,
 		ErasureEndMs:   s.erasureEndMs,
 		Suspension:     s.suspension,
 		Intents:        s.ListIntents(),

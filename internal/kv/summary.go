@@ -14,9 +14,11 @@ import (
 type pendingSummary struct {
 	isPending bool
 	isExpiry  bool
+	// erasureKey is the idempotency key of the erasure whose step the request is.
+	erasureKey []byte
 }
 
-// expirySummary is the only RequestSummary that is not empty. Marshaling cannot fail.
+// expirySummary is the RequestSummary of every expiry. Marshaling cannot fail.
 var expirySummary, _ = (&nodev1.RequestSummary{IsExpiry: true}).MarshalVT()
 
 // beginRequest makes the next record the first of a request.
@@ -37,6 +39,8 @@ func (e *Evaluator) logSummary() {
 	var encoded []byte
 	if e.summary.isExpiry {
 		encoded = expirySummary
+	} else if e.summary.erasureKey != nil {
+		encoded, _ = (&nodev1.RequestSummary{ErasureIdempotencyKey: e.summary.erasureKey}).MarshalVT()
 	}
 	e.entry = wire.AppendBytes(append(e.entry, tagRequest), encoded)
 }

@@ -93,7 +93,7 @@ func selectReplicatedState(state *nodev1.AppliedState) *nodev1.AppliedState {
 		ShardTimeMs: state.ShardTimeMs, RetentionLagMs: state.RetentionLagMs, Rewinds: state.Rewinds,
 		LastVersion: state.LastVersion, Sessions: state.Sessions, ImportFence: state.ImportFence, GraceBounds: state.GraceBounds,
 		Intents: state.Intents, Decisions: state.Decisions, TimerPrefix: state.TimerPrefix,
-		Erasures: state.Erasures, ErasureEndMs: state.ErasureEndMs, Suspension: state.Suspension,
+		Erasures: state.Erasures, ErasureKeys: state.ErasureKeys, ErasureEndMs: state.ErasureEndMs, Suspension: state.Suspension,
 		ForeignResultCount: state.ForeignResultCount, ForeignResultEndMs: state.ForeignResultEndMs,
 	}
 }

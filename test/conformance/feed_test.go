@@ -103,3 +103,18 @@ func TestFeed_HasEachChangeOnceThroughRestartsOfAllNodes(t *testing.T) {
 		require.Equal(t, "invalid", last.Failure.GetCode())
 	})
 }
+
+func TestFeed_NamesAnErasureAndItsIdempotencyKey(t *testing.T) {
+	to := newTarget(startFeedCluster(t))
+	writer := libraries[0].startDriver(t, to)
+	runForEachLibrary(t, func(t *testing.T, current library) {
+		key := "{" + current.name + "}/key"
+		writer.requireApplied(newIncrement(key, 1))
+		c := current.startConsumer(t, to, &onelogv1.ChangesRequest{Prefix: []byte(key)})
+		c.waitForBatches(t, 0)
+		writer.requireOutcome(request.Applied, newKeyedRequest("close", newOperation(request.Erase, key, "")))
+		changeSets, _ := c.waitForBatches(t, 2)
+		require.Equal(t, current.name, string(changeSets[0].ErasedPartitionKey))
+		require.Equal(t, "close close "+key, fmt.Sprintf("%s %s %s", changeSets[0].IdempotencyKey, changeSets[1].IdempotencyKey, changeSets[1].Changes[0].Key))
+	})
+}

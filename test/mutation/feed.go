@@ -26,6 +26,21 @@ var feedMutations = []mutation{
 		tests:        listFeedTest("FailsBehindTheRetentionBudgetAndPinsNoLog"),
 	},
 	{
+		name:         "feed_releases_position_of_another",
+		replacements: []replacement{{"internal/storage/logstore/readers.go", "(firstIndex == 0 || index < firstIndex)", "true"}},
+		tests:        listFeedTest("RetainsACursorWhileOtherFeedsComeAndAdvance"),
+	},
+	{
+		name:         "move_removes_retained_entries",
+		replacements: []replacement{{"internal/cluster/planner/retention.go", "now.Sub(shard.readerWaitTime) < maxReaderWait", "false"}},
+		tests:        listFeedTest("KeepsItsCursorWhileAllReplicasMove"),
+	},
+	{
+		name:         "feed_omits_key_of_erasure",
+		replacements: []replacement{{"internal/kv/erasure_step.go", "e.state.findErasureKey(position.partitionKey)", "nil"}},
+		tests:        listFeedTest("HasTheIdempotencyKeyOfAnErasureAcrossCrashesOfItsLeader"),
+	},
+	{
 		name:         "feed_passes_its_cuts",
 		replacements: []replacement{{"internal/feed/feed.go", " && s.cursor.isAtCut(batch.Cut.Positions)", ""}, {"internal/logreader/cuts.go", "if isReachable && !isReached {", "if false {"}},
 		tests:        listFeedTest("SharesTheShardsAndTheCutsBetweenConsumers"),

@@ -191,7 +191,8 @@ public final class Driver {
     for (ChangeBatch.ChangeSet source : batch.changeSets()) {
       FeedOuterClass.ChangeSet.Builder set = message.addChangeSetsBuilder().setShard(source.shard()).setIndex(source.logIndex())
           .setTimeMs(source.time().toEpochMilli()).setIdempotencyKey(ByteString.copyFromUtf8(source.idempotencyKey()))
-          .setTransactionId(source.transactionId()).setIsSnapshot(source.isSnapshot());
+          .setTransactionId(source.transactionId()).setIsSnapshot(source.isSnapshot())
+          .setErasedPartitionKey(ByteString.copyFromUtf8(source.erasedPartitionKey()));
       source.changes().forEach(change -> set.addChangesBuilder().setType(FeedOuterClass.Change.Type.valueOf("TYPE_" + change.type()))
           .setKey(ByteString.copyFromUtf8(change.key())).setValue(change.value()).setDelta(change.delta())
           .setVersion(change.version()).setExpiresAtMs(convertTime(change.expiresAt())).setHasOnExpiry(change.hasOnExpiry()));

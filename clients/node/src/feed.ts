@@ -64,6 +64,8 @@ export interface ChangeSet {
   readonly transactionId: bigint;
   readonly isSnapshot: boolean;
   readonly changes: Change[];
+  /** Unless it is empty, the set begins an erasure, whose deletes follow in later sets. */
+  readonly erasedPartitionKey: string;
 }
 
 export interface ChangeBatch {
@@ -79,8 +81,9 @@ function convertChangeSet(source: feed.ChangeSet): ChangeSet {
     type: feed.Change_Type[type].toLowerCase() as Change["type"],
     key: copyBytes(key).toString(), value: copyBytes(value), delta, version, expiresAt: convertTime(expiresAtMs), hasOnExpiry,
   }));
-  const { shard, index: logIndex, timeMs, idempotencyKey, transactionId, isSnapshot } = source;
-  return { shard, logIndex, time: new Date(Number(timeMs)), idempotencyKey: copyBytes(idempotencyKey).toString(), transactionId, isSnapshot, changes };
+  const { shard, index: logIndex, timeMs, transactionId, isSnapshot } = source;
+  const [idempotencyKey, erasedPartitionKey] = [copyBytes(source.idempotencyKey).toString(), copyBytes(source.erasedPartitionKey).toString()];
+  return { shard, logIndex, time: new Date(Number(timeMs)), idempotencyKey, transactionId, isSnapshot, changes, erasedPartitionKey };
 }
 
 /**

@@ -80,6 +80,7 @@ async function printChanges(request: feed.ChangesRequest): Promise<void> {
         cursor, cut: cutTime && { timeMs: convertDate(cutTime) },
         changeSets: changeSets.map((set) => ({
           ...set, index: set.logIndex, timeMs: convertDate(set.time), idempotencyKey: Buffer.from(set.idempotencyKey),
+          erasedPartitionKey: Buffer.from(set.erasedPartitionKey),
           changes: set.changes.map((change) => ({
             ...change, type: feed.Change_Type[change.type.toUpperCase() as keyof typeof feed.Change_Type],
             key: Buffer.from(change.key), expiresAtMs: convertDate(change.expiresAt),

@@ -130,7 +130,7 @@ def print_batch(batch: onelog.ChangeBatch) -> None:
         changes = message.change_sets.add(
             shard=source.shard, index=source.log_index, time_ms=convert_time(source.time),
             idempotency_key=source.idempotency_key.encode(), transaction_id=source.transaction_id,
-            is_snapshot=source.is_snapshot).changes
+            is_snapshot=source.is_snapshot, erased_partition_key=source.erased_partition_key.encode()).changes
         for change in source.changes:
             changes.add(type="TYPE_" + change.type.upper(), key=change.key.encode(), value=change.value,
                         delta=change.delta, version=change.version, expires_at_ms=convert_time(change.expires_at),

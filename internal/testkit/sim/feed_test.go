@@ -17,6 +17,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/logreader"
 	"github.com/dorellpay/onelog/internal/recovery"
@@ -24,6 +26,7 @@ import (
 	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/testkit/feedtest"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -337,6 +340,40 @@ func TestFeed_RetainsACursorWhileOtherFeedsComeAndAdvance(t *testing.T) {
 	})
 }
 
+func TestFeed_KeepsItsCursorWhileAllReplicasMove(t *testing.T) {
+	for name, renewsCursor := range map[string]bool{"stopped consumer": false, "consumer that never advances": true} {
+		t.Run(name, func(t *testing.T) {
+			options := newCopysetOptions()
+			options.nodeCount, options.shardCount, options.retentionBudget = 8, 2, 64<<20
+			runIdleCluster(t, options, func(s *simulation) {
+				s.createWorkload()
+				admin, replica := s.requireAdminClient(s.adminDialer.Dial), s.readFirstCursor()
+				firstCursor, startTime := replica.Cursor, time.Now()
+				s.applyRequest(newPut(s.getKey(testedShard, "key"), "value"))
+				drained := &adminv1.NodeSelection{NodeIds: admin.GetTopology().Shards[testedShard].NodeIds}
+				require.NoError(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+					return admin.DrainNodes(ctx, drained)
+				}))
+				require.NoError(s.t, admin.WaitForProgress(s.newAdminContext(), cluster.Progress.AwaitsOnlyReaders))
+				require.Len(s.t, admin.TakeSurvey(s.ctx).Shards[testedShard].Membership.Members, 3, "the waiting shard has no extra voter")
+				require.NoError(s.t, s.readFeedUntilCut(replica, client.FeedOptions{}))
+				require.Equal(s.t, 1, replica.ChangeCount)
+
+				defer runInBackground(s.ctx, func(ctx context.Context) {
+					for renewsCursor && clock.Sleep(ctx, time.Minute) == nil {
+						_ = s.clients[0].ReadChanges(ctx, client.FeedOptions{Cursor: firstCursor}, func(*onelogv1.ChangeBatch) error { return errStopFeed })
+					}
+				})()
+				require.NoError(s.t, admin.WaitForMoves(cluster.WithRetryPolicy(s.ctx, cluster.RetryPolicy{Timeout: time.Minute}), func(cluster.Progress) {}))
+				require.NoError(s.t, admin.CheckDrained(s.ctx, drained.NodeIds))
+				require.Greater(s.t, time.Since(startTime), 5*time.Minute)
+				require.Equal(s.t, renewsCursor, time.Since(startTime) > 10*time.Minute)
+				require.NoError(s.t, s.addNodes(recoveryTimeout, s.getEndpoints()...))
+			})
+		})
+	}
+}
+
 // A new feed with --until-cut closes its reader directly after the first cursor.
 func TestReader_RetainsItsPositionsIfItIsClosedAtOnce(t *testing.T) {
 	options := newOptions()
@@ -453,6 +490,43 @@ func TestFeed_HasNoPartOfAnErasureAtACut(t *testing.T) {
 				require.Contains(s.t, []int{0, keyCount}, len(replica.GetLastingRecords()))
 				return len(replica.GetLastingRecords()) == 0
 			}))
+		}
+	})
+}
+
+func TestFeed_HasTheIdempotencyKeyOfAnErasureAcrossCrashesOfItsLeader(t *testing.T) {
+	options := newOptions()
+	options.retentionBudget = 64 << 20
+	runIdleCluster(t, options, func(s *simulation) {
+		const keyCount = erasedBatchCount * erasedBatchSize
+		s.createWorkload()
+		customer := &erasedCustomer{holdAccount: holdAccount{tag: "{customer}"}}
+		for delay := time.Duration(0); delay < 12*time.Millisecond; delay += 2 * time.Millisecond {
+			for index := range keyCount {
+				s.applyRequest(newPut(customer.getKey(index), "secret"))
+			}
+			replica, idempotencyKey := s.readFirstCursor(), fmt.Sprint("erase/", delay)
+			s.goroutines.Go(func() {
+				time.Sleep(delay)
+				s.crashNodes(simdisk.ProcessCrash, s.nodes...)
+				for _, machine := range s.nodes {
+					machine.startProcess()
+				}
+			})
+			require.NoError(s.t, s.clients[0].Erase(s.ctx, customer.tag, client.WithIdempotencyKey(idempotencyKey)))
+			time.Sleep(time.Second)
+			s.waitUntilHealthy()
+			var erasedKeys []string
+			require.NoError(s.t, s.readFeedUntil(s.ctx, replica, client.FeedOptions{}, func(batch *onelogv1.ChangeBatch) bool {
+				for _, set := range batch.ChangeSets {
+					if require.Equal(s.t, idempotencyKey, string(set.IdempotencyKey)); len(set.Changes) == 0 {
+						erasedKeys = append(erasedKeys, string(set.ErasedPartitionKey))
+					}
+				}
+				return batch.Cut != nil
+			}))
+			require.Equal(s.t, []string{"customer"}, erasedKeys)
+			require.Equal(s.t, keyCount, replica.ChangeCount)
 		}
 	})
 }

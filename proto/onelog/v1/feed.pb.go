@@ -341,10 +341,12 @@ type ChangeSet struct {
 	// Shared by the parts of a transaction across shards, and otherwise 0.
 	TransactionId uint64 `protobuf:"fixed64,5,opt,name=transaction_id,json=transactionId,proto3" json:"transaction_id,omitempty"`
 	// The changes are puts of records that existed at index, and belong to no request.
-	IsSnapshot    bool      `protobuf:"varint,6,opt,name=is_snapshot,json=isSnapshot,proto3" json:"is_snapshot,omitempty"`
-	Changes       []*Change `protobuf:"bytes,7,rep,name=changes,proto3" json:"changes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSnapshot bool      `protobuf:"varint,6,opt,name=is_snapshot,json=isSnapshot,proto3" json:"is_snapshot,omitempty"`
+	Changes    []*Change `protobuf:"bytes,7,rep,name=changes,proto3" json:"changes,omitempty"`
+	// If set, the request erases this partition, which may be empty. The set has no changes, and the deletes follow in later ones.
+	ErasedPartitionKey []byte `protobuf:"bytes,8,opt,name=erased_partition_key,json=erasedPartitionKey,proto3" json:"erased_partition_key,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ChangeSet) Reset() {
@@ -422,6 +424,13 @@ func (x *ChangeSet) GetIsSnapshot() bool {
 func (x *ChangeSet) GetChanges() []*Change {
 	if x != nil {
 		return x.Changes
+	}
+	return nil
+}
+
+func (x *ChangeSet) GetErasedPartitionKey() []byte {
+	if x != nil {
+		return x.ErasedPartitionKey
 	}
 	return nil
 }
@@ -543,7 +552,7 @@ const file_onelog_v1_feed_proto_rawDesc = "" +
 	"\atime_ms\x18\x01 \x01(\x04R\x06timeMs\";\n" +
 	"\vFeedFailure\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessage\"\xee\x01\n" +
+	"\amessage\x18\x02 \x01(\tR\amessage\"\xa0\x02\n" +
 	"\tChangeSet\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x17\n" +
@@ -552,7 +561,8 @@ const file_onelog_v1_feed_proto_rawDesc = "" +
 	"\x0etransaction_id\x18\x05 \x01(\x06R\rtransactionId\x12\x1f\n" +
 	"\vis_snapshot\x18\x06 \x01(\bR\n" +
 	"isSnapshot\x12+\n" +
-	"\achanges\x18\a \x03(\v2\x11.onelog.v1.ChangeR\achanges\"\xb6\x02\n" +
+	"\achanges\x18\a \x03(\v2\x11.onelog.v1.ChangeR\achanges\x120\n" +
+	"\x14erased_partition_key\x18\b \x01(\fR\x12erasedPartitionKey\"\xb6\x02\n" +
 	"\x06Change\x12*\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x16.onelog.v1.Change.TypeR\x04type\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x14\n" +

@@ -130,6 +130,11 @@ func (m *ChangeSet) CloneVT() *ChangeSet {
 		}
 		r.Changes = tmpContainer
 	}
+	if rhs := m.ErasedPartitionKey; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ErasedPartitionKey = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -326,6 +331,9 @@ func (this *ChangeSet) EqualVT(that *ChangeSet) bool {
 				return false
 			}
 		}
+	}
+	if string(this.ErasedPartitionKey) != string(that.ErasedPartitionKey) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -628,6 +636,13 @@ func (m *ChangeSet) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ErasedPartitionKey) > 0 {
+		i -= len(m.ErasedPartitionKey)
+		copy(dAtA[i:], m.ErasedPartitionKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ErasedPartitionKey)))
+		i--
+		dAtA[i] = 0x42
+	}
 	if len(m.Changes) > 0 {
 		for iNdEx := len(m.Changes) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Changes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -797,9 +812,11 @@ func (m *ChangeSet) ResetVT() {
 			mm.Reset()
 		}
 		f1 := m.Changes[:0]
+		f2 := m.ErasedPartitionKey[:0]
 		m.Reset()
 		m.IdempotencyKey = f0
 		m.Changes = f1
+		m.ErasedPartitionKey = f2
 	}
 }
 func (m *ChangeSet) ReturnToVTPool() {
@@ -927,6 +944,10 @@ func (m *ChangeSet) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.ErasedPartitionKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1710,6 +1731,40 @@ func (m *ChangeSet) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Changes[len(m.Changes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedPartitionKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ErasedPartitionKey = append(m.ErasedPartitionKey[:0], dAtA[iNdEx:postIndex]...)
+			if m.ErasedPartitionKey == nil {
+				m.ErasedPartitionKey = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -2707,6 +2762,37 @@ func (m *ChangeSet) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Changes[len(m.Changes)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ErasedPartitionKey", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ErasedPartitionKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

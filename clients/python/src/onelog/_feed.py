@@ -42,7 +42,10 @@ class Change(NamedTuple):
 
 
 class ChangeSet(NamedTuple):
-    """What one request has changed in one shard. The parts of a transaction across shards share a transaction_id."""
+    """What one request has changed in one shard. The parts of a transaction across shards share a transaction_id.
+
+    A set with erased_partition_key begins an erasure, whose deletes follow in later sets.
+    """
 
     shard: int
     log_index: int
@@ -51,6 +54,7 @@ class ChangeSet(NamedTuple):
     transaction_id: int
     is_snapshot: bool
     changes: list[Change]
+    erased_partition_key: str = ""
 
 
 class ChangeBatch(NamedTuple):
@@ -67,7 +71,7 @@ def _convert_change_set(source: feed.ChangeSet) -> ChangeSet:
                convert_time(change.expires_at_ms) if change.expires_at_ms else None, change.has_on_expiry)
         for change in source.changes]
     return ChangeSet(source.shard, source.index, convert_time(source.time_ms), decode_text(source.idempotency_key),
-                     source.transaction_id, source.is_snapshot, changes)
+                     source.transaction_id, source.is_snapshot, changes, decode_text(source.erased_partition_key))
 
 
 def create_request(

@@ -23,9 +23,13 @@ public record ChangeBatch(List<ChangeSet> changeSets, String cursor, Optional<In
   public record Change(
       Type type, String key, ByteString value, long delta, long version, Optional<Instant> expiresAt, boolean hasOnExpiry) {}
 
-  /** What one request has changed in one shard. The parts of a transaction across shards share a transactionId. */
+  /**
+   * What one request has changed in one shard. The parts of a transaction across shards share a transactionId. A set whose
+   * erasedPartitionKey is not empty begins an erasure, whose deletes follow in later sets.
+   */
   public record ChangeSet(
-      int shard, long logIndex, Instant time, String idempotencyKey, long transactionId, boolean isSnapshot, List<Change> changes) {}
+      int shard, long logIndex, Instant time, String idempotencyKey, long transactionId, boolean isSnapshot, List<Change> changes,
+      String erasedPartitionKey) {}
 
   static ChangeBatch create(FeedOuterClass.ChangeBatch batch) {
     List<ChangeSet> changeSets = batch.getChangeSetsList().stream().map(ChangeBatch::convertChangeSet).toList();
@@ -37,6 +41,7 @@ public record ChangeBatch(List<ChangeSet> changeSets, String cursor, Optional<In
         Type.valueOf(change.getType().name().substring("TYPE_".length())), change.getKey().toStringUtf8(), change.getValue(),
         change.getDelta(), change.getVersion(), Values.convertTime(change.getExpiresAtMs()), change.getHasOnExpiry())).toList();
     return new ChangeSet(set.getShard(), set.getIndex(), Instant.ofEpochMilli(set.getTimeMs()),
-        set.getIdempotencyKey().toStringUtf8(), set.getTransactionId(), set.getIsSnapshot(), changes);
+        set.getIdempotencyKey().toStringUtf8(), set.getTransactionId(), set.getIsSnapshot(), changes,
+        set.getErasedPartitionKey().toStringUtf8());
   }
 }
