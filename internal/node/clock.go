@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -15,6 +16,9 @@ import (
 
 // timeSourceCount is the number of nodes outside its shards that a starting node asks for the time.
 const timeSourceCount = 4
+
+// errClockMargin reports a node that measures a minority of its peers, as it does briefly at its start. Its report lengthens TTLs until the next one.
+var errClockMargin = errors.New("the node's latest clock includes the margin for missing peers")
 
 // markerSteadyStore implements clock.SteadyStore. Its conversions can only make the clock earlier.
 type markerSteadyStore struct {
@@ -123,11 +127,11 @@ func (s *store) addClockStatus(status *nodev1.NodeStatus) {
 
 // recordReportedTime takes the clocks from a status that was requested at the monotonic requestTime.
 // Every node is asked before a replica serves, so one running node keeps the time of a cluster of any size.
-func (s *store) recordReportedTime(nodeID uint32, status *nodev1.NodeStatus, requestTime int64) {
+func (s *store) recordReportedTime(nodeID uint32, status *nodev1.NodeStatus, requestTime int64) error {
 	now := s.transport.GetElapsedMilli()
 	// Only a pause makes a status so late, and every node is asked again after one.
 	if status.WallClockMs == 0 || now-requestTime > clock.MaxSampleDelayMs {
-		return
+		return nil
 	}
 	report := clock.Report{
 		Wall: status.WallClockMs - now, HasClusterTime: status.ClusterTimeMs != 0, Offset: int64(status.ClusterTimeMs) - now,
@@ -141,6 +145,10 @@ func (s *store) recordReportedTime(nodeID uint32, status *nodev1.NodeStatus, req
 		report.Stored = &clock.StoredTime{Generation: status.StoredTimeGeneration, Offset: status.StoredTimeMs - now}
 	}
 	s.transport.GetClusterClock().RecordReport(nodeID, report)
+	if report.HasClusterTime && report.Latest >= report.Offset+clock.MaxDeviationMs {
+		return errClockMargin
+	}
+	return nil
 }
 
 // allowWallClocks runs before the worker reports that it is ready. A replica that

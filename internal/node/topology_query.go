@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -134,7 +135,7 @@ func (s *store) adoptNewerTopology(nodeID uint32) error {
 	return nil
 }
 
-// exchangeTopology adopts a node's topology if it is newer.
+// exchangeTopology adopts a node's topology if it is newer. It also fails if the node's clocks must be asked again soon.
 func (s *store) exchangeTopology(descriptor *nodev1.NodeDescriptor) error {
 	connection, err := s.config.Dial(descriptor.ClientAddress)
 	if err != nil {
@@ -152,14 +153,14 @@ func (s *store) exchangeTopology(descriptor *nodev1.NodeDescriptor) error {
 	case status.ClusterId != s.identity.ClusterId || status.TopologyVersion == 0:
 		return fmt.Errorf("the node at %s has no topology of cluster %016x", descriptor.ClientAddress, s.identity.ClusterId)
 	}
-	s.recordReportedTime(descriptor.Id, status, requestTime)
+	clockError := s.recordReportedTime(descriptor.Id, status, requestTime)
 	if status.TopologyVersion <= s.node.LoadTopology().Version {
-		return nil
+		return clockError
 	}
 	topology, err := peer.GetTopology(ctx, &nodev1.Empty{})
 	if err != nil {
 		return err
 	}
 	_, err = s.node.changeDirectory(s.ctx, func(*phase) error { return s.replaceTopology(topology) })
-	return err
+	return cmp.Or(err, clockError)
 }

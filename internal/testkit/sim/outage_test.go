@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -90,14 +91,7 @@ func (s *simulation) runOutage(o outage) {
 		if findReplica(machine.requireStatus(), testedShard) == nil {
 			continue
 		}
-		s.waitUntil(recoveryTimeout, "the leadership of "+machine.host, func() error {
-			if leader := s.monitor.findLatestLeader(testedShard); leader == nil {
-				return errors.New("no node leads")
-			} else if leader != machine {
-				return errors.Join(errors.New("another node leads"), leader.transferLeadership(testedShard, machine))
-			}
-			return nil
-		})
+		s.moveLeadership(testedShard, machine)
 		keys = append(keys, s.putToken(tokenTTL))
 	}
 	s.acceptClocks(o.duration)
@@ -128,4 +122,59 @@ func TestOutage_OfAnyNodesInAnyOrderEndsNoRecordEarly(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A starting node that measures few clocks reports a margin of 10 s, and its peers poll one node per second.
+func TestTTL_HasNoMarginSoonAfterAVoterHasStarted(t *testing.T) {
+	options := newOptions()
+	options.nodeCount, options.replicaCount, options.shardCount = 15, 3, 5
+	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+		s.stopWorkload()
+		// The restarted voter is in the metadata group too, so it has peers that the leader lacks.
+		topology, err := s.nodes[0].getService().GetTopology(s.ctx, &nodev1.Empty{})
+		require.NoError(s.t, err)
+		var leader, restarted *simNode
+		var shard uint32
+		for leader == nil || restarted == nil {
+			shard, leader, restarted = shard+1, nil, nil
+			for _, nodeID := range topology.Shards[shard].NodeIds {
+				if slices.Contains(topology.Shards[keyspace.MetadataShard].NodeIds, nodeID) {
+					restarted = s.nodes[nodeID-1]
+				} else {
+					leader = s.nodes[nodeID-1]
+				}
+			}
+		}
+		hasMargin := func() bool {
+			s.moveLeadership(shard, leader)
+			put := newPut(s.getKey(shard, "token"), "token")
+			put.Operations[0].TtlMs = 500
+			s.applyRequest(put)
+			time.Sleep(time.Second)
+			return s.readValue(put.Operations[0].Key) != ""
+		}
+		restarted.crashProcess(simdisk.ProcessCrash)
+		s.fabric.Partition(getHosts(restarted), getHosts(s.getOtherNodes(restarted, leader)...))
+		restarted.startProcess()
+		s.waitUntil(recoveryTimeout, "a margin on the leader", func() error {
+			if !hasMargin() {
+				return errors.New("the TTL is exact")
+			}
+			return nil
+		})
+		s.healNetwork()
+		time.Sleep(4 * time.Second)
+		require.False(s.t, hasMargin())
+	})
+}
+
+func (s *simulation) moveLeadership(shard uint32, successor *simNode) {
+	s.waitUntil(recoveryTimeout, "the leadership of "+successor.host, func() error {
+		if leader := s.monitor.findLatestLeader(shard); leader == nil {
+			return errors.New("no node leads")
+		} else if leader != successor {
+			return errors.Join(errors.New("another node leads"), leader.transferLeadership(shard, successor))
+		}
+		return nil
+	})
 }
