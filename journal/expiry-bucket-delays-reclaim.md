@@ -1,7 +1,7 @@
 ---
 kind: bug
 area: space
-status: open
+status: current
 ---
 # Full disks stay full until an expiry bucket ends
 

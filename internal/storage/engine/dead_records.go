@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -71,11 +72,43 @@ func (e *Engine) reportDeadKeys(owner *shard, dead *deadKeys) {
 	e.scheduler.addExpiryCandidate(owner)
 }
 
+// extendDeadRange adds the adjacent deleted and expired keys of the same slot and kind, because a scan reports only one step of them.
+func (e *Engine) extendDeadRange(dead *pebble.KeyRange, shardTime *shardtime.Time) error {
+	lower, upper := bytes.Clone(dead.Start[:keyspace.PrefixSize]), bytes.Clone(dead.End[:keyspace.PrefixSize])
+	upper[keyspace.PrefixSize-1]++
+	iterator, err := e.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
+	if err != nil {
+		return err
+	}
+	findBound := func(isValid bool, advance func() bool) []byte {
+		// Expired records count toward the chunk that the rewrite reads.
+		for size := 0; isValid; isValid = advance() {
+			size += len(iterator.Key()) + len(iterator.Value())
+			if _, isLive := getExpiry(iterator.Key(), iterator.Value(), shardTime); isLive || size > e.tuning.RewriteChunkSize/4 {
+				return bytes.Clone(iterator.Key())
+			}
+		}
+		err = cmp.Or(err, iterator.Error())
+		return nil
+	}
+	if key := findBound(iterator.SeekLT(dead.Start), iterator.Prev); key != nil {
+		lower = append(key, 0)
+	}
+	if key := findBound(iterator.SeekGE(dead.End), iterator.Next); key != nil {
+		upper = key
+	}
+	dead.Start, dead.End = lower, upper
+	return cmp.Or(iterator.Close(), err)
+}
+
 // rewriteDeadRange replaces the range that a scan has reported for a locked shard, if any, with its live records.
 func (e *Engine) rewriteDeadRange(owner *shard) error {
 	dead, shardTime := owner.deadRange.Swap(nil), owner.flushedTime.Load()
 	if dead == nil || shardTime == nil {
 		return nil
+	}
+	if err := e.extendDeadRange(dead, shardTime); err != nil {
+		return err
 	}
 	writer := tableWriter{engine: e, tableSize: uint64(e.tuning.TableSize)}
 	defer writer.removeTables()

@@ -2,19 +2,15 @@ package engine
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/dorellpay/onelog/internal/shardtime"
-	"github.com/dorellpay/onelog/internal/storage/memtable"
 )
 
 const (
 	// maxSampleCount bounds the lookups of one keySample.
 	maxSampleCount = 16
-	// maxValueSampleCount is about the most keys that a flush looks up for estimateHiddenValueBytes.
-	maxValueSampleCount = 64
 	// A flush looks up one deleted key in every storedBytes/bytesPerSampleStep. If the deleted records are a fifth
 	// of the shard, that is expected to include 8 of them, even if they are all of the largest size, 1 MiB.
 	bytesPerSampleStep = 8 * 5 << 20
@@ -70,26 +66,6 @@ func (e *Engine) estimateHiddenBytes(tombstones *tombstoneSample, shardTime *sha
 	for _, key := range tombstones.deletedKeys {
 		if xxhash.Sum64(key)%keysPerSample == 0 {
 			size += e.getLiveSize(key, shardTime) * keysPerSample
-		}
-	}
-	return size
-}
-
-// estimateHiddenValueBytes returns the size of the live values in runs that the entries of cursor will overwrite or delete.
-func (e *Engine) estimateHiddenValueBytes(owner *shard, cursor memtable.Cursor, shardTime *shardtime.Time) (size uint64) {
-	values := e.getRunSet(owner).values
-	if len(values) == 0 {
-		return 0
-	}
-	keysPerSample := uint64(max(cursor.GetCount()/maxValueSampleCount, 1))
-	for ; cursor.GetCount() > 0; cursor.Advance() {
-		key, _ := cursor.GetEntry()
-		hash := hashRunKey(key)
-		if hash%keysPerSample != 0 || !slices.ContainsFunc(values, func(member *run) bool { return member.mayContain(key, hash) }) {
-			continue
-		}
-		if found, isStub := decodeStub(e.getLiveValue(key, shardTime)); isStub {
-			size += (uint64(len(key)) + found.size) * keysPerSample
 		}
 	}
 	return size

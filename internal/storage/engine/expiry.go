@@ -105,6 +105,9 @@ func (e *Engine) ReclaimIdle(ctx context.Context, span keyspace.Span, shardTime 
 	if flushedTime := shard.flushedTime.Load(); flushedTime != nil && e.hasRunTask(shard, shardTime) && !e.hasRunTask(shard, flushedTime) {
 		return true, nil
 	}
+	if err := e.refineDeadlines(shard, shardTime); err != nil {
+		return false, e.checkError(err)
+	}
 	if shard.isIdle, err = e.isRewriteDue(shard, shard.histogram.getExpiredBytesAt(shardTime), true); !shard.isIdle {
 		return false, e.checkError(err)
 	}

@@ -53,11 +53,10 @@ func (e *Engine) Flush(ctx context.Context, requests []FlushRequest) error {
 
 // StagedFlush is the written tables of one FlushRequest. It holds the shard's lock until IngestFlushes.
 type StagedFlush struct {
-	request   FlushRequest
-	shard     *shard
-	histogram *expiryHistogram
-	// hiddenValueBytes estimates the values in runs whose stubs the flush replaces.
-	hiddenValueBytes uint64
+	request      FlushRequest
+	shard        *shard
+	histogram    *expiryHistogram
+	hiddenValues hiddenValues
 	stagedTables
 }
 
@@ -137,7 +136,7 @@ func (e *Engine) IngestFlushes(ctx context.Context, flushes []*StagedFlush) erro
 	}
 	for _, staged := range flushes {
 		staged.markIngested()
-		staged.shard.hiddenValueBytes.Add(staged.hiddenValueBytes)
+		staged.hiddenValues.addToRuns()
 		staged.shard.mayLackState.Store(false)
 		e.removeUnreadableKeys(staged.shard, staged.request.Table)
 		e.setExpiryState(staged.shard, staged.histogram, staged.request.State)
@@ -165,7 +164,7 @@ func (e *Engine) writeMemtable(staged *StagedFlush, shardTime *shardtime.Time) e
 	if err != nil {
 		return err
 	}
-	staged.hiddenValueBytes = e.estimateHiddenValueBytes(shard, *cursor, shardTime)
+	staged.hiddenValues = e.findHiddenValues(shard, *cursor, shardTime)
 	usesOperands := shard.chooseOperands(discardableCount)
 	stored := storedState{
 		applied: request.State, histogram: staged.histogram, lostRanges: e.getLostRanges(request.Span.Shard),

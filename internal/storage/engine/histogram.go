@@ -37,8 +37,11 @@ func newExpiryHistogram() *expiryHistogram {
 // bucket width is a power of two, at least 1,024 ms and otherwise at most 1/16
 // of the remaining lifetime, so each doubling of lifetime has at most 32 buckets.
 func (b expiryBuckets) addRecord(size int, expiresAt, shardTime uint64) {
-	width := uint64(1) << max(10, bits.Len64(expiresAt-shardTime)-5)
-	b[expiresAt|(width-1)] += uint64(size)
+	b[expiresAt|(getBucketWidth(expiresAt, shardTime)-1)] += uint64(size)
+}
+
+func getBucketWidth(expiresAt, shardTime uint64) uint64 {
+	return 1 << max(10, bits.Len64(expiresAt-shardTime)-5)
 }
 
 // cloneAt returns the buckets after shardTime, as wide as addRecord makes them at that time.

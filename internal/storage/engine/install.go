@@ -158,7 +158,6 @@ func (e *Engine) replaceSpan(ctx context.Context, shard *shard, paths []string, 
 		return err
 	}
 	shard.rewrite, shard.hasMainResults = nil, false
-	shard.hiddenValueBytes.Store(0)
 	e.removeUnreadableKeys(shard, nil)
 	shard.discardedBytes.Store(0)
 	shard.unmergedBytes.Store(0)

@@ -41,6 +41,9 @@ type run struct {
 	summary atomic.Pointer[runSummary]
 	// filter is nil while it is not in memory.
 	filter atomic.Pointer[runFilter]
+	// hiddenBytes is the size of the values without a stub. hasExactHiddenBytes is unset if it may be too low.
+	hiddenBytes         atomic.Uint64
+	hasExactHiddenBytes atomic.Bool
 	// trailerDamage is nil, or the error of a read of the summary or the filter, which is not repeated.
 	trailerDamage atomic.Pointer[error]
 }

@@ -21,8 +21,6 @@ import (
 const (
 	// valueFanInFactor multiplies Tuning.RunFanIn for the runs of large values. Those cost more to copy, and no lookup of an absent key tests them.
 	valueFanInFactor = 5
-	// The runs of a shard's values are rewritten once 1/hiddenValueDivisor of their bytes has been overwritten or deleted.
-	hiddenValueDivisor = 3
 )
 
 // hasExpired reports whether the run can be dropped at now.
@@ -228,32 +226,6 @@ func (e *Engine) maintainRuns(owner *shard) error {
 		e.addRunCandidate(owner)
 	}
 	return e.reclaimHiddenValues(owner)
-}
-
-func sumRunSizes(runs []*run) (size uint64) {
-	for _, member := range runs {
-		if summary := member.summary.Load(); summary != nil {
-			size += summary.size
-		}
-	}
-	return size
-}
-
-// reclaimHiddenValues rewrites all runs of values if enough of them is estimated to lack a stub.
-func (e *Engine) reclaimHiddenValues(owner *shard) error {
-	set, shardTime, err := e.captureRuns(e.ctx, owner)
-	hiddenBytes, minBytes := owner.hiddenValueBytes.Load(), e.getMinRewriteGain()
-	if !e.isShortOfSpace.Load() {
-		minBytes = max(minBytes, sumRunSizes(set.values)/hiddenValueDivisor)
-	}
-	if err != nil || shardTime == nil || hiddenBytes < minBytes || e.hasDamagedTable(owner) {
-		return err
-	}
-	if err := e.rewriteRuns(e.ctx, owner, set.values, shardTime); err != nil {
-		return err
-	}
-	owner.hiddenValueBytes.Store(0)
-	return nil
 }
 
 // rewriteRuns leaves only the newest versions of live records in each of runs. It requires e.runLock.

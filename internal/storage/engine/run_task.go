@@ -25,8 +25,9 @@ func (t *runTask) hasExpired() bool {
 func (e *Engine) replaceRuns(ctx context.Context, owner *shard, task runTask) error {
 	writer := e.newRunWriter(owner.span, task.inputs[0].getKind())
 	defer writer.tables.removeTables()
+	previousHiddenBytes := sumHiddenBytes(task.inputs)
 	if !task.hasExpired() {
-		if err := e.copyRuns(ctx, owner, &task, writer); err != nil {
+		if err := e.copyRuns(ctx, owner, &task, writer.addEntry); err != nil {
 			return err
 		}
 	}
@@ -48,10 +49,10 @@ func (e *Engine) replaceRuns(ctx context.Context, owner *shard, task runTask) er
 	if !slices.Contains(runs, task.inputs[0]) {
 		return nil // An installation or a salvage has replaced all runs.
 	}
-	if previousSize := sumRunSizes(e.getRunSet(owner).values); task.inputs[0].getKind() == keyspace.KindData && previousSize > 0 {
-		// The estimate does not tell which runs have the hidden bytes.
-		hiddenBytes := float64(owner.hiddenValueBytes.Load())
-		owner.hiddenValueBytes.Store(uint64(hiddenBytes * (1 - float64(sumRunSizes(task.inputs))/float64(previousSize))))
+	for _, output := range outputs {
+		// The copy may have passed the values that flushes have hidden since its start.
+		output.hiddenBytes.Store(sumHiddenBytes(task.inputs) - previousHiddenBytes)
+		output.hasExactHiddenBytes.Store(output.hiddenBytes.Load() == 0)
 	}
 	// One step removes one key range. The first adds the output, so a crash leaves only duplicates.
 	for _, inputs := range groupAdjacentRuns(runs, task.inputs) {
@@ -80,8 +81,11 @@ func groupAdjacentRuns(runs, selected []*run) (groups [][]*run) {
 	return groups
 }
 
-// copyRuns writes the entries of the inputs that a reader can still need.
-func (e *Engine) copyRuns(ctx context.Context, owner *shard, task *runTask, writer *runWriter) error {
+// runEntryVisitor takes an entry of a run, and the expiry time of its record.
+type runEntryVisitor func(key, entry []byte, expiresAt uint64) error
+
+// copyRuns passes addEntry the entries of the inputs that a reader can still need.
+func (e *Engine) copyRuns(ctx context.Context, owner *shard, task *runTask, addEntry runEntryVisitor) error {
 	files, err := e.retainTables(task.inputs[0].prefix, getRunEnd(task.inputs[len(task.inputs)-1].prefix))
 	if err != nil {
 		return err
@@ -98,7 +102,7 @@ func (e *Engine) copyRuns(ctx context.Context, owner *shard, task *runTask, writ
 	defer merger.closeTables()
 	for merger.key != nil && ctx.Err() == nil {
 		startTime := time.Now()
-		if err := e.copyRunEntries(owner, task, merger, writer); err != nil {
+		if err := e.copyRunEntries(owner, task, merger, addEntry); err != nil {
 			return err
 		}
 		e.pauseRunTask(startTime)
@@ -107,7 +111,7 @@ func (e *Engine) copyRuns(ctx context.Context, owner *shard, task *runTask, writ
 }
 
 // copyRunEntries reads about writebackSize bytes. Its reader pins the tables of all shards only for that time.
-func (e *Engine) copyRunEntries(owner *shard, task *runTask, merger *runMerger, writer *runWriter) error {
+func (e *Engine) copyRunEntries(owner *shard, task *runTask, merger *runMerger, addEntry runEntryVisitor) error {
 	reader, err := e.NewReader()
 	if err != nil {
 		return err
@@ -125,7 +129,7 @@ func (e *Engine) copyRunEntries(owner *shard, task *runTask, merger *runMerger, 
 			isNeeded, err = reader.isNewestEntry(others, key, entry)
 		}
 		if expiresAt, _ := binary.Uvarint(record); isNeeded && err == nil {
-			err = writer.addEntry(key, entry, expiresAt)
+			err = addEntry(key, entry, expiresAt)
 		}
 		if size += len(key) + len(entry); err != nil {
 			return err

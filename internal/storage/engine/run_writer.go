@@ -120,6 +120,7 @@ func (w *runWriter) finishRun(startTime uint64) ([]*run, error) {
 	}
 	w.run.summary.Store(&summary)
 	w.run.filter.Store(filter)
+	w.run.hasExactHiddenBytes.Store(true)
 	return []*run{w.run}, w.tables.finishTable()
 }
 

@@ -55,8 +55,6 @@ type shard struct {
 	lastChunk atomic.Pointer[pebble.KeyRange]
 	// overwrittenBytes is the finding of a walk, until the next check for a rewrite.
 	overwrittenBytes atomic.Uint64
-	// hiddenValueBytes estimates the values in runs that have lost their stubs since Open.
-	hiddenValueBytes atomic.Uint64
 
 	// lock serializes the flushes, installations and rewrite chunks of the
 	// span, and guards the fields below.
@@ -64,6 +62,8 @@ type shard struct {
 	// histogram is the one in the state key, less the bytes discarded since. It
 	// is nil until that is read.
 	histogram *expiryHistogram
+	// No deadline bucket of histogram is wider than it would be if filled at refinedTime: see refineDeadlines.
+	refinedTime uint64
 	// hasMainResults is set from a search that has found an idempotency record under a main key, until the tables are replaced.
 	hasMainResults bool
 	// isIdle lowers the threshold of the next check for a rewrite.
@@ -163,7 +163,7 @@ func (s *shard) unlock() { <-s.lock }
 
 // setExpiryState records the durable histogram and shard time of a locked shard.
 func (e *Engine) setExpiryState(shard *shard, histogram *expiryHistogram, state *nodev1.AppliedState) {
-	shard.histogram = histogram
+	shard.histogram, shard.refinedTime = histogram, min(shard.refinedTime, state.GetShardTimeMs())
 	shard.lastExpiry.Store(histogram.getLastExpiry())
 	shard.flushedTime.Store(new(shardtime.FromState(state)))
 	if histogram.expiredBytes >= e.getMinRewriteGain() {
