@@ -96,3 +96,13 @@ func TestFailedShard_LeavesMemoryForOtherShards(t *testing.T) {
 		})
 	}
 }
+
+func TestJavaClient_TimesOutAfterItsHeapWasFull(t *testing.T) {
+	to := newTarget(devtest.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ShardCount: 1})).addProxies(t)
+	to.proxies.setActions(func(*onelogv1.Request) action { return notLeader })
+	command := library{name: "java", language: "java"}.newCommand(t, to, "heapSpike")
+	command.Env = append(command.Env, "JAVA_TOOL_OPTIONS=-Xmx16m -XX:+UseSerialGC")
+	output, err := command.Output()
+	require.NoError(t, err)
+	require.Equal(t, "timeout\n", string(output))
+}

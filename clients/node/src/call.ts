@@ -98,6 +98,13 @@ export class Call {
     return Math.max(now - this.startTime, Date.now() - this.wallStartTime);
   }
 
+  /** Reports whether the call may read or write a key with prefix. The key of a scan or an append is a prefix. */
+  mayUsePrefix(prefix: Uint8Array): boolean {
+    const overlaps = (key: Uint8Array) => Buffer.compare(key.subarray(0, prefix.length), prefix.subarray(0, key.length)) === 0;
+    const { operations, scan } = this.request;
+    return scan ? overlaps(scan.prefix) : operations.some(({ type, key }) => type === kv.OperationType.ERASE || overlaps(key));
+  }
+
   openSession(clientId: bigint): void {
     this.sequence = this.shard.nextSequence++;
     this.attemptFields.session = {

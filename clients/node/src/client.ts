@@ -210,8 +210,8 @@ export class Client {
    * Iterates without end over the batches of committed changes, each once, through node failures. It throws NotAppliedError
    * if it cannot continue, or no node serves it for the client's timeout.
    *
-   * Awaiting the result returns the feed once it has its position, so that it has every later write. Until the result is
-   * awaited or iterated, or has its position, the client sends no call, which the feed could otherwise miss.
+   * Awaiting the result returns the feed once it has its position, so that it has every later write. Unless the result is
+   * awaited, the client delays its calls for the feed's prefix until then, which the feed could otherwise miss.
    */
   readChanges(options: FeedOptions = {}): ChangeFeed & PromiseLike<ChangeFeed> {
     checkArguments("readChanges", arguments.length, 1, options, FEED_TYPES);

@@ -122,7 +122,7 @@ class FeedReader implements ChangeFeed {
     if (!this.#request.cursor && !this.#request.fromSnapshot) {
       this.#deadline = performance.now() + timeoutMs;
       this.start = this.#receiveBatch();
-      router.startingFeeds.add(this);
+      router.startingFeeds.set(this, this.#request.prefix);
       void this.start.catch(() => {}).then(() => router.startingFeeds.delete(this));
     }
   }
@@ -132,7 +132,6 @@ class FeedReader implements ChangeFeed {
   }
 
   next(): Promise<IteratorYieldResult<ChangeBatch>> {
-    this.#router.startingFeeds.delete(this);
     const read = this.#lastRead.then(async () => {
       this.#throwIfClosed();
       const value = await (this.start ?? this.#receiveBatch());

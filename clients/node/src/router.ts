@@ -43,8 +43,8 @@ const ABORTED_FAILURE = createFailure(ErrorCode.TIMEOUT, "the caller has aborted
 export class Router implements Listener {
   readonly closing = new AbortController();
   hasCreditsUntil = 0;
-  /** No attempt is sent while this has a feed that must get its position first. */
-  readonly startingFeeds = new Set<object>();
+  /** These feeds must get their position before an attempt for their prefix is sent. */
+  readonly startingFeeds = new Map<object, Uint8Array>();
   readonly #hashBytes: (bytes: Uint8Array) => bigint;
   readonly #clientId = randomBytes(8).readBigUInt64LE() || 1n;
   readonly #shards: Shard[];
@@ -143,7 +143,7 @@ export class Router implements Listener {
     const { shard } = call;
     let nodeId = shard.leaderId;
     call.term = shard.term;
-    if (this.startingFeeds.size > 0) {
+    if (this.startingFeeds.size > 0 && [...this.startingFeeds.values()].some((prefix) => call.mayUsePrefix(prefix))) {
       this.#delayed.set(call, now);
       return;
     } else if (call.acceptsFollower) {

@@ -82,13 +82,14 @@ await test("arguments that a method does not use are refused", async (context) =
   assert.equal(await client.get(key), undefined);
 });
 
-await test("a feed has a write that precedes its first iteration", async (context) => {
+await test("a feed has a write that precedes its first batch", async (context) => {
   const [client, prefix] = [await connectClient(context), "{node feed}"];
   await client.get("connected");
   for (const isAwaited of [false, true]) {
     const batches = isAwaited ? await client.readChanges({ prefix }) : client.readChanges({ prefix });
+    const firstBatch = batches.next();
     await client.put(prefix + "first", "");
-    await batches.next();
+    await firstBatch;
     await client.put(prefix + "second", "");
     for await (const { changeSets } of batches) {
       if (changeSets.length > 0) {

@@ -200,13 +200,14 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
             task.cancel()
             self.assertEqual((await client.increment(self.id(), 10)).counter, 10)
 
-    async def test_feed_has_a_write_that_precedes_its_first_iteration(self) -> None:
+    async def test_feed_has_a_write_that_precedes_its_first_batch(self) -> None:
         async with await onelog.AsyncClient.connect(ENDPOINTS, timeout=TIMEOUT) as client:
             await client.get("connected")
             for is_awaited in (False, True):
                 batches = await client.read_changes(self.id()) if is_awaited else client.read_changes(self.id())
+                first_batch = asyncio.ensure_future(anext(batches))
                 await client.put(self.id() + "{a}first", "")
-                await anext(batches)
+                await first_batch
                 await client.put(self.id() + "{a}second", "")
                 self.assertEqual(await receive_first_key(batches), self.id() + "{a}first")
                 await batches.aclose()

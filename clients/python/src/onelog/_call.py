@@ -98,6 +98,13 @@ class Call:
         """Only the wall clock shows a suspension of the machine."""
         return max(now - self.start_time, time.time() - self.wall_start_time)
 
+    def may_use_prefix(self, prefix: bytes) -> bool:
+        """Reports whether the call may read or write a key with prefix. The key of a scan or an append is a prefix."""
+        operations = self.request.operations
+        keys = [operation.key for operation in operations] or [self.request.scan.prefix]
+        is_erase = len(operations) == 1 and operations[0].type == kv.OPERATION_TYPE_ERASE
+        return is_erase or any(key.startswith(prefix) or prefix.startswith(key) for key in keys)
+
     def open_session(self, client_id: int) -> None:
         session, shard = self.request.session, self.shard
         session.client_id, session.first_unanswered = client_id, shard.first_unanswered

@@ -61,7 +61,7 @@ def _schedule_close(router: Router, reader: FeedReader, process_identity: tuple[
 class AsyncChangeFeed(AsyncIterator[ChangeBatch]):
     """The feed of an AsyncClient, for one task at a time. Awaiting it returns it once it has its position.
 
-    Until it is awaited or iterated, or has its position, the client sends no call, which the feed could otherwise miss.
+    Unless it is awaited, the client delays its calls for the feed's prefix until then, which the feed could miss.
     """
 
     def __init__(self, get_router: Callable[[], Router], request: feed.ChangesRequest, timeout: float) -> None:
@@ -74,11 +74,11 @@ class AsyncChangeFeed(AsyncIterator[ChangeBatch]):
         self._close_reader.atexit = False
         if self._needs_position:
             reader = self._reader
-            router.starting_feeds.add(reader)
-            reader.start_batch().add_done_callback(lambda _: router.starting_feeds.discard(reader))
+            router.starting_feeds[reader] = request.prefix
+            reader.start_batch().add_done_callback(lambda _: router.starting_feeds.pop(reader, None))
 
     async def _wait_for_batch(self) -> ChangeBatch:
-        self._get_router().starting_feeds.discard(self._reader)
+        self._get_router()
         if self._is_reading:
             raise RuntimeError("another task is waiting for this feed")
         self._is_reading = True
@@ -91,6 +91,7 @@ class AsyncChangeFeed(AsyncIterator[ChangeBatch]):
 
     def __await__(self) -> Generator[Any, None, "AsyncChangeFeed"]:
         if self._needs_position:
+            self._get_router().starting_feeds.pop(self._reader, None)
             yield from self._wait_for_batch().__await__()
         return self
 

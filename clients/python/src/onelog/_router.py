@@ -50,8 +50,8 @@ class Router:
     def __init__(self, routing: kv.Routing, endpoints: Sequence[str], tls: ssl.SSLContext | None) -> None:
         self.cluster_id, self.endpoints, self.tls = routing.cluster_id, endpoints, tls
         self.has_credits_until = 0.0
-        # No attempt is sent while this has a feed that must get its position first.
-        self.starting_feeds: set[object] = set()
+        # These feeds must get their position before an attempt for their prefix is sent.
+        self.starting_feeds: dict[object, bytes] = {}
         self.feed_closers: set[Callable[[], None]] = set()
         self._routing = routing
         self.loop, self._client_id = asyncio.get_running_loop(), secrets.randbelow(2**64 - 1) + 1
@@ -149,7 +149,7 @@ class Router:
     def _send_attempt(self, call: Call, now: float) -> None:
         shard = call.shard
         node_id, call.term = shard.leader_id, shard.term
-        if self.starting_feeds:
+        if self.starting_feeds and any(map(call.may_use_prefix, self.starting_feeds.values())):
             self._delayed[call] = now
             return
         if call.accepts_follower:
