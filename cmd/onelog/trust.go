@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/keyspace"
 )
 
 func init() { rootCommand.AddCommand(newTrustCommand()) }
@@ -18,7 +19,8 @@ func newTrustCommand() *cobra.Command {
 		Long: `After a reboot, a replica votes only once enough other voters have shown that its disk is current.
 This command ends that wait in the given shards (default: all that have no leader), and fails unless they
 get one. If one of their disks was rolled back, acknowledged writes may be lost, so start the missing
-nodes instead if you can. Without --accept-data-loss, the command only lists the waiting replicas.`,
+nodes instead if you can. As after recover, each such shard begins a new history, and its on_expiry
+waits for "onelog resume". Without --accept-data-loss, the command only lists the waiting replicas.`,
 	}
 	flags := addAdminFlags(command, changeTimeout)
 	acceptsLoss := command.Flags().Bool("accept-data-loss", false, "let the waiting replicas vote")
@@ -44,7 +46,11 @@ nodes instead if you can. Without --accept-data-loss, the command only lists the
 		waiting := survey.ListWaitingReplicas(shardIDs)
 		if *acceptsLoss {
 			tolerateOutputErrors(command)
-			if waiting, err = admin.TrustDisksUntilLed(command.Context(), survey, shardIDs); err != nil {
+			waiting, err = admin.TrustDisksUntilLed(command.Context(), survey, shardIDs)
+			if slices.ContainsFunc(waiting, func(replica cluster.ShardProblem) bool { return replica.ShardID != keyspace.MetadataShard }) {
+				fmt.Fprintln(command.ErrOrStderr(), resumeAdvice)
+			}
+			if err != nil {
 				return err
 			}
 		}

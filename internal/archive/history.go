@@ -29,9 +29,13 @@ type NewHistory struct {
 
 // NewRestoredHistory returns the history of a shard in the cluster that restores m. It is the same whoever installs it.
 func (m *Manifest) NewRestoredHistory(topology *nodev1.Topology, membership *nodev1.Membership, source ShardReader) NewHistory {
-	history := NewHistory{
-		Membership: membership, Source: source, FormatVersion: format.GetVersion(topology),
-		RaiseCounter: func(lastVersion uint64) uint64 { return lastVersion + topology.Restore.GetVersionGap() },
+	history := NewHistory{Membership: membership, Source: source, FormatVersion: format.GetVersion(topology)}
+	history.RaiseCounter = func(lastVersion uint64) uint64 {
+		// A node of the previous release may install another replica of the shard.
+		if history.FormatVersion < kv.LossFormatVersion {
+			return lastVersion + topology.Restore.GetVersionGap()
+		}
+		return kv.SkipIssuedVersions(lastVersion, time.UnixMicro(topology.Restore.GetTimeUs()))
 	}
 	if m.CutTime.IsZero() {
 		history.LossTime = m.EndTime
@@ -44,8 +48,7 @@ func (h NewHistory) WriteSnapshot(ctx context.Context, shardID uint32, send snap
 	if h.Source == nil {
 		state := &nodev1.AppliedState{Index: 1, Term: 1, Membership: h.Membership}
 		if shardID != keyspace.MetadataShard {
-			state.LastVersion = h.RaiseCounter(0)
-			h.suspendShard(state)
+			h.beginHistory(state)
 		}
 		return snapshot.WriteEmpty(state, send)
 	}
@@ -54,16 +57,17 @@ func (h NewHistory) WriteSnapshot(ctx context.Context, shardID uint32, send snap
 			membership := h.Membership.CloneVT()
 			membership.ExpiryDelays = h.computeExpiryDelays(state)
 			state.Membership = membership
-			// Lost writes may have deleted keys, so the fence is no longer valid.
-			state.LastVersion, state.ImportFence = h.RaiseCounter(state.LastVersion), nil
-			h.suspendShard(state)
+			h.beginHistory(state)
 		}, send)
 	})
 }
 
-// suspendShard makes the work that may depend on lost entries wait for the operator.
-func (h NewHistory) suspendShard(state *nodev1.AppliedState) {
-	kv.Suspend(state, uint64(max(h.LossTime.UnixMilli(), 0)))
+func (h NewHistory) beginHistory(state *nodev1.AppliedState) {
+	lossTimeMs := uint64(max(h.LossTime.UnixMilli(), 0))
+	if !h.LossTime.IsZero() && h.FormatVersion >= kv.LossFormatVersion {
+		lossTimeMs = kv.AnyLossTime
+	}
+	kv.BeginHistory(state, h.RaiseCounter(state.LastVersion), lossTimeMs)
 }
 
 // computeExpiryDelays returns one delay that covers those of source and the change to the new voters, or none.

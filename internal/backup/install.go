@@ -15,13 +15,6 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// VersionGap separates the record versions after a restore or an import from
-// those of lost writes, so that a condition on such a version cannot hold.
-const VersionGap = 1 << 40
-
-// SkipLostVersions returns a multiple of VersionGap that exceeds lastVersion by more than VersionGap.
-func SkipLostVersions(lastVersion uint64) uint64 { return (lastVersion/VersionGap + 2) * VersionGap }
-
 // InstallsPerNode bounds the snapshots that one node receives at a time.
 const InstallsPerNode = 2
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/format"
+	"github.com/dorellpay/onelog/internal/kv"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -49,16 +50,16 @@ func CheckOrigin(m *archive.Manifest, topology *nodev1.Topology, acceptsUnidenti
 	return false, nil
 }
 
-// computeVersionGap adds the backup's age in microseconds to VersionGap. A shard
-// takes fewer writes than that, so a later use of the backup starts above the
+// computeVersionGap is for a cluster of format version 5. It adds the backup's age in microseconds to kv.VersionGap.
+// A shard takes fewer writes than that, so a later use of the backup starts above the
 // versions that were assigned after an earlier use.
 func computeVersionGap(m *archive.Manifest) uint64 {
 	ageMicros := time.Since(m.StartTime).Microseconds()
 	if ageMicros < 0 {
 		// The clock that has dated the backup is ahead of this one. The remainder still advances with time.
-		return VersionGap + uint64(ageMicros)%VersionGap
+		return kv.VersionGap + uint64(ageMicros)%kv.VersionGap
 	}
-	return VersionGap + uint64(ageMicros)
+	return kv.VersionGap + uint64(ageMicros)
 }
 
 func listDataShards(shardCount int) []uint32 {

@@ -56,7 +56,7 @@ func Restore(ctx context.Context, directory Directory, options RestoreOptions) (
 	if err != nil {
 		return nil, err
 	}
-	restore := &nodev1.Restore{ManifestDigest: digest, VersionGap: computeVersionGap(point), SourceClusterId: point.ClusterID}
+	restore := &nodev1.Restore{ManifestDigest: digest, VersionGap: computeVersionGap(point), TimeUs: time.Now().UnixMicro(), SourceClusterId: point.ClusterID}
 	topology, err := cluster.CreateEmpty(ctx, options.Cluster, restore)
 	if err != nil {
 		return nil, err

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/archive"
+	"github.com/dorellpay/onelog/internal/kv"
 )
 
 // The age is negative if the clock that has dated the backup is ahead of the one that restores it.
@@ -19,7 +20,7 @@ func TestComputeVersionGap_SeparatesTwoRestoresOfABackupOfAnyAge(t *testing.T) {
 			first := computeVersionGap(manifest)
 			time.Sleep(interval)
 			second := computeVersionGap(manifest)
-			require.GreaterOrEqual(t, min(first, second), uint64(VersionGap), "age %s", age)
+			require.GreaterOrEqual(t, min(first, second), uint64(kv.VersionGap), "age %s", age)
 			require.GreaterOrEqual(t, max(first, second)-min(first, second), uint64(interval.Microseconds()), "age %s", age)
 		}
 	})

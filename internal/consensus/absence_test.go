@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -158,11 +159,11 @@ func TestMarker_WithoutEvidenceIsAWaitThatTrustDiskEnds(t *testing.T) {
 	r := g.restartWithMarker(len(g.hosts[5].records))
 	for tickCount := range stableTicks {
 		require.False(t, g.pollActivation(), "CanActivate after %d ticks", tickCount)
-		require.False(t, r.TrustDisk(), "TrustDisk after %d ticks", tickCount)
+		require.False(t, r.TrustDisk(time.Time{}), "TrustDisk after %d ticks", tickCount)
 		r.Tick()
 	}
 	require.Contains(t, r.GetStatus().WaitReason, "nodes [3 4 6] have not answered")
-	require.True(t, r.TrustDisk())
+	require.True(t, r.TrustDisk(time.Time{}))
 	require.True(t, r.CanActivate())
 }
 

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -89,13 +91,21 @@ func (g *Group) describeHandshakeWait() string {
 }
 
 // TrustDisk ends an overdue wait with the evidence that the replica has, at an operator's risk.
-func (g *Group) TrustDisk() (wasWaiting bool) {
+// Unless epochTime is zero, the shard continues in a new epoch.
+func (g *Group) TrustDisk(epochTime time.Time) (wasWaiting bool) {
 	if g.describeComparison() == "" {
 		return false
 	}
-	a := &g.activation
+	a, term := &g.activation, g.hardState.Term
+	if !epochTime.IsZero() {
+		term = format.ChooseNextEpoch(max(term, g.term), epochTime)
+	} else if !a.hasCompared {
+		term += trustedTermGap
+	}
 	if !a.hasCompared {
-		g.storeInactiveVote(g.hardState.Term+trustedTermGap, g.id)
+		g.storeInactiveVote(term, g.id)
+	} else {
+		g.adoptTerm(term)
 	}
 	if a.unverifiedNodeIDs = nil; a.comparison != nil {
 		g.finishComparison()

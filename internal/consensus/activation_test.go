@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
@@ -121,7 +122,7 @@ func TestComparison_IsRepeatedWhenTheLongestLogIsGone(t *testing.T) {
 		g.runUntilIdle(connectNodes(3, 4, 5))
 	}
 	require.Contains(t, r.GetStatus().WaitReason, "nodes [1 2]")
-	require.True(t, r.TrustDisk())
+	require.True(t, r.TrustDisk(time.Time{}))
 	g.startCampaign(4)
 	g.runUntilIdle(connectNodes(3, 4, 5))
 	require.True(t, g.hosts[4].replica.IsLeader())
@@ -203,7 +204,7 @@ func TestDivergence_StopsEveryReplica(t *testing.T) {
 			}
 			leader := g.rollBack(2, recordCount)
 			require.False(t, g.runComparison(leader, connectNodes(2, 3)))
-			require.True(t, leader.TrustDisk())
+			require.True(t, leader.TrustDisk(time.Time{}))
 			leader.active = true
 			g.startCampaign(2)
 			g.runUntilIdle(connectNodes(2, 3))
@@ -322,13 +323,13 @@ func TestComparison_ReportsAFloorThatNoCandidateReaches(t *testing.T) {
 	r := g.rollBack(3, recordCount)
 	require.True(t, g.runComparison(r, isComparisonMessage))
 	g.passFloorTimeout(r, isComparisonMessage)
-	require.False(t, r.TrustDisk(), "elections have had no time for the lowest floor")
+	require.False(t, r.TrustDisk(time.Time{}), "elections have had no time for the lowest floor")
 	g.passFloorTimeout(r, isComparisonMessage)
 	g.downNodeIDs = []uint32{1, 2}
-	require.False(t, r.TrustDisk(), "no majority is connected")
+	require.False(t, r.TrustDisk(time.Time{}), "no majority is connected")
 	g.downNodeIDs = nil
 	require.Contains(t, r.GetStatus().WaitReason, "as that of node 1 does")
-	require.True(t, r.TrustDisk())
+	require.True(t, r.TrustDisk(time.Time{}))
 	require.Empty(t, r.GetStatus().WaitReason)
 	g.startCampaign(2)
 	g.runUntilIdle(connectNodes(2, 3))

@@ -226,15 +226,20 @@ func (g *Group) storeInactiveVote(term, vote uint64) {
 	g.host.AppendLog(g.shard, g.hardState, nil)
 }
 
+// adoptTerm makes an active or inactive replica a follower in term, if that is later than its own.
+func (g *Group) adoptTerm(term uint64) {
+	if term > g.term && g.active {
+		g.stepMessage(nil, &wire.Message{Kind: kindHeartbeatResponse, From: g.id, To: g.id, Term: term}, false)
+	} else if term > g.term {
+		g.storeInactiveVote(term, 0)
+	}
+}
+
 // answerComparison answers once the reported term and log are durable. An
 // inactive replica answers too, because all voters may have restarted.
 func (g *Group) answerComparison(link Link, m *wire.Message) {
 	g.addGuest(m.From, link)
-	if m.Term > g.term && g.active {
-		g.stepMessage(nil, &wire.Message{Kind: kindHeartbeatResponse, From: g.id, To: g.id, Term: m.Term}, false)
-	} else if m.Term > g.term {
-		g.storeInactiveVote(m.Term, 0)
-	}
+	g.adoptTerm(m.Term)
 	g.Process()
 	// This append makes the caller's boot durable here before the answer. A marker that
 	// the caller left on another machine then meets a witness in every majority.

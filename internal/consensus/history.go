@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/dorellpay/onelog/internal/format"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -30,10 +31,20 @@ func AppendTermStart(starts []*nodev1.TermStart, index, term uint64) []*nodev1.T
 	return slices.Delete(starts, dropped, dropped+1)
 }
 
+// renumberHistory returns the membership from the first entry of an epoch on, which has term.
+func renumberHistory(membership *nodev1.Membership, term uint64) *nodev1.Membership {
+	membership = membership.CloneVT()
+	membership.HistoryNumber = term
+	return membership
+}
+
 // AdvancePosition applies the next committed entry to the index, the terms and the membership of position.
 func AdvancePosition(position *nodev1.AppliedState, entry *raftpb.Entry) (err error) {
 	if entry.GetTerm() > position.Term {
 		position.TermStarts = AppendTermStart(position.TermStarts, entry.GetIndex(), entry.GetTerm())
+	}
+	if format.BeginsEpoch(position.Term, entry.GetTerm()) {
+		position.Membership = renumberHistory(position.Membership, entry.GetTerm())
 	}
 	if position.Index, position.Term = entry.GetIndex(), entry.GetTerm(); entry.GetType() != raftpb.EntryNormal {
 		_, position.Membership, err = DecodeMembershipChange(entry.Data)

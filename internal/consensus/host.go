@@ -67,6 +67,8 @@ type StateMachine interface {
 	// ApplyEntry applies the data of the committed entry at the applied index. It is never empty.
 	// Between BeginProposals and EndLeadership these are the replica's own proposals, in order.
 	ApplyEntry(data []byte) error
+	// BeginEpoch precedes the first entry after TrustDisk, which has term.
+	BeginEpoch(term uint64)
 	// PrefetchEntries precedes ApplyEntry, and only loads memory into the CPU cache.
 	PrefetchEntries(entries []*raftpb.Entry)
 	// FinishApply follows a run of applied entries.

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -91,6 +92,6 @@ func TestMarker_WithoutAMajorityOfALaterMembershipIsAWaitThatTrustDiskEnds(t *te
 	r.AssumeCurrent()
 	require.False(t, g.runComparison(r, connectNodes(1, 2, 5)))
 	require.Contains(t, r.GetStatus().WaitReason, "nodes [3 4] have not answered")
-	require.True(t, r.TrustDisk())
+	require.True(t, r.TrustDisk(time.Time{}))
 	require.True(t, r.CanActivate())
 }

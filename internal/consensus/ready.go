@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 )
@@ -116,6 +117,10 @@ func (g *Group) applyEntries(entries []*raftpb.Entry) {
 func (g *Group) applyEntry(index, term uint64, entryType raftpb.EntryType, data []byte) (err error) {
 	if term > g.appliedTerm {
 		g.termStarts = AppendTermStart(g.termStarts, index, term)
+	}
+	if format.BeginsEpoch(g.appliedTerm, term) {
+		g.membership = renumberHistory(g.membership, term)
+		g.machine.BeginEpoch(term)
 	}
 	g.appliedIndex, g.appliedTerm = index, term
 	g.appliedBytes += uint64(len(data))

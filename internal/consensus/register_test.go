@@ -24,6 +24,7 @@ type testRead struct {
 type passiveMachine struct{}
 
 func (passiveMachine) FinishApply()                    {}
+func (passiveMachine) BeginEpoch(uint64)               {}
 func (passiveMachine) PrefetchEntries([]*raftpb.Entry) {}
 func (passiveMachine) ResumeWork()                     {}
 func (passiveMachine) HandleDeactivation()             {}

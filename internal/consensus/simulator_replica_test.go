@@ -117,7 +117,7 @@ func (r *simReplica) advanceActivation() bool {
 		return false
 	}
 	if r.node.simulator.isHealed && r.isDocumentedWait() {
-		g.TrustDisk()
+		g.TrustDisk(time.Unix(1, 0))
 	}
 	wasInactive := !g.IsActive()
 	if wasInactive && g.CanActivate() {

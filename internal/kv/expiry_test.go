@@ -144,7 +144,7 @@ func TestOnExpiry_StaysSuspendedAfterAnIncrementOfItsRecord(t *testing.T) {
 	shard := newTestShard(t)
 	shard.executeRequest(buildHold(t, "{p}/hold", 100, 25))
 	shard.flushAll()
-	Suspend(shard.flushedState, 0)
+	BeginHistory(shard.flushedState, shard.flushedState.LastVersion, 0)
 	shard.restartShard()
 	for range 2 {
 		shard.executeRequest(&onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Increment, Key: []byte("{p}/hold"), Delta: 1}}})

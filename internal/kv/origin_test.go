@@ -2,7 +2,6 @@ package kv
 
 import (
 	"encoding/binary"
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,7 +15,7 @@ import (
 // loseEntries restarts the shard as a recovery does.
 func (s *testShard) loseEntries() {
 	s.flushAll()
-	Suspend(s.flushedState, math.MaxUint64)
+	BeginHistory(s.flushedState, s.flushedState.LastVersion, AnyLossTime)
 	s.restartShard()
 }
 

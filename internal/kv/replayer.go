@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/storage/memtable"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -57,6 +58,9 @@ func (r *Replayer) ApplyEntries(entries []*raftpb.Entry) error {
 func (r *Replayer) applyEntry(entry *raftpb.Entry) error {
 	if entry.GetIndex() != r.position.Index+1 {
 		return fmt.Errorf("expected index %d", r.position.Index+1)
+	}
+	if format.BeginsEpoch(r.position.Term, entry.GetTerm()) {
+		r.state.BeginEpoch(entry.GetTerm())
 	}
 	err := r.advancePosition(r.position, entry)
 	data := GetEntryData(entry)

@@ -23,12 +23,6 @@ import (
 //   - No on_expiry that was put after a restore or a recovery is suspended by it. An increment of an earlier record lifts nothing.
 //   - Only a resume of the whole shard lifts the suspension of an imported record, and no later import suspends it again.
 
-// Suspend changes the state of a shard that is being restored or recovered, after its version counter
-// was raised. lossTimeMs follows its lost entries. It is 0 if all shards return to one cut, at which presumed abort is right.
-func Suspend(state *nodev1.AppliedState, lossTimeMs uint64) {
-	state.Suspension = &nodev1.Suspension{MaxVersion: state.LastVersion, LossTimeMs: max(lossTimeMs, state.Suspension.GetLossTimeMs())}
-}
-
 func (s *State) applySuspension(encoded []byte) error {
 	next := &nodev1.Suspension{}
 	err := next.UnmarshalVT(encoded)

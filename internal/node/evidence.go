@@ -4,8 +4,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/format"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -57,6 +60,14 @@ func (s *store) getLogPosition() *nodev1.LogPosition {
 	return &nodev1.LogPosition{BootNumber: position.BootNumber, BootId: position.BootID, Offset: position.Offset}
 }
 
+// getEpochTime returns the zero time for a shard without epochs.
+func (s *store) getEpochTime(shardID uint32) time.Time {
+	if shardID == keyspace.MetadataShard || format.GetVersion(s.node.LoadTopology()) < format.EpochVersion {
+		return time.Time{}
+	}
+	return time.UnixMilli(s.config.Clock.GetUnixMilli())
+}
+
 func (v *service) TrustDisk(ctx context.Context, request *nodev1.TrustDiskRequest) (*nodev1.Empty, error) {
 	return runOnStore(ctx, v.node, func(ctx context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
 		if request.StoreId != s.identity.StoreId {
@@ -65,7 +76,7 @@ func (v *service) TrustDisk(ctx context.Context, request *nodev1.TrustDiskReques
 		for _, w := range s.workers {
 			if _, err := callWorker(ctx, w, func() (struct{}, error) {
 				for _, hosted := range w.replicas {
-					if slices.Contains(request.ShardIds, hosted.GetShard()) && hosted.TrustDisk() {
+					if slices.Contains(request.ShardIds, hosted.GetShard()) && hosted.TrustDisk(s.getEpochTime(hosted.GetShard())) {
 						s.logger.Warn("trusting the disk without evidence, at an operator's request", "shard", hosted.GetShard())
 					}
 				}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -33,12 +32,6 @@ func (r *Recovery) chooseHistoryNumber(now time.Time) uint64 {
 			shard.source.Status.GetMembership().GetVersion())
 	}
 	return raiseVersion(highest, now)
-}
-
-// computeRecoveredCounter also skips the record versions that followed an earlier recovery from another copy of the shard.
-// The rounding removes the difference between the copies, and a shard assigns fewer than one version per microsecond.
-func computeRecoveredCounter(lastVersion uint64, now time.Time) uint64 {
-	return backup.SkipLostVersions(lastVersion) + uint64(max(now.UnixMicro(), 0))
 }
 
 // historyPosition orders the copies of a shard. A recovery raises membershipVersion by planner.RecoveryGap,

@@ -128,7 +128,7 @@ func (l *recordedLog) writeBackup(t *testing.T, ends map[uint32]copyEnd, hasCut 
 	for _, file := range l.point.Shards {
 		state, records := l.replayShard(t, file.ShardID, ends[file.ShardID])
 		if hasCut && ends[file.ShardID] != endsAfter {
-			kv.Suspend(state, 1)
+			kv.BeginHistory(state, state.LastVersion, kv.AnyLossTime)
 		}
 		copied, err := destination.WriteSnapshot(ctx, archive.NewShardFile(file.ShardID, 0), func(send snapshot.SendFunc) error {
 			return l.archive.ReadSnapshot(ctx, file, false, func(receive snapshot.ReceiveFunc) error {

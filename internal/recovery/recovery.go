@@ -17,6 +17,7 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/retry"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -215,7 +216,7 @@ func (r *Recovery) installShard(ctx context.Context, client *cluster.Client, sha
 		Connections: client.Connections, Topology: r.survey.Topology, ShardID: shard.ShardID,
 		NewHistory: archive.NewHistory{
 			Membership:    backup.CreateMembership(r.survey.Topology, shard.NodeIDs, r.HistoryNumber, r.HistoryNumber),
-			RaiseCounter:  func(lastVersion uint64) uint64 { return computeRecoveredCounter(lastVersion, now) },
+			RaiseCounter:  func(lastVersion uint64) uint64 { return kv.SkipIssuedVersions(lastVersion, now) },
 			FormatVersion: format.GetVersion(r.survey.Topology), LossTime: now,
 		},
 		Conditions: make(map[uint32]*nodev1.RecoveryCondition),

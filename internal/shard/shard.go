@@ -168,6 +168,8 @@ func (s stateMachine) ApplyEntry(data []byte) error {
 	return nil
 }
 
+func (s stateMachine) BeginEpoch(term uint64) { s.state.BeginEpoch(term) }
+
 func (s stateMachine) ResumeWork() {
 	s.resumeWaiting()
 	s.resumeParked()

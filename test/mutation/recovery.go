@@ -66,8 +66,18 @@ var recoveryMutations = []mutation{
 	},
 	{
 		name:         "recovered_counter_omits_the_time",
-		replacements: []replacement{{"internal/recovery/history.go", "uint64(max(now.UnixMicro(), 0))", "0"}},
-		tests:        []testName{{"internal/recovery", "TestComputeRecoveredCounter_ExceedsTheVersionsAfterAnEarlierRecovery"}},
+		replacements: []replacement{{"internal/kv/history.go", "SkipLostVersions(lastVersion) + microseconds", "SkipLostVersions(lastVersion)"}},
+		tests:        []testName{{"internal/kv", "TestSkipIssuedVersions_ExceedsTheVersionsAfterAnEarlierRecovery"}},
+	},
+	{
+		name:         "history_counts_from_its_copy",
+		replacements: []replacement{{"internal/kv/history.go", "counter >= lastVersion+minVersionLead", "counter < minVersionLead"}},
+		tests:        []testName{{"internal/kv", "TestSkipIssuedVersions_ExceedsTheVersionsOfAllEarlierHistories"}},
+	},
+	{
+		name:         "trusted_disk_continues_history",
+		replacements: []replacement{{"internal/consensus/activation.go", "if !epochTime.IsZero() {", "if false {"}},
+		tests:        []testName{nameSimulationTest("TestTrustDisks_BeginsAHistoryAsARecoveryDoes")},
 	},
 	{
 		name:         "recover_applied_entries_only",
@@ -106,7 +116,7 @@ var recoveryMutations = []mutation{
 	},
 	{
 		name:         "restores_of_future_backup_share_versions",
-		replacements: []replacement{{"internal/backup/manifest.go", " + uint64(ageMicros)%VersionGap", ""}},
+		replacements: []replacement{{"internal/backup/manifest.go", " + uint64(ageMicros)%kv.VersionGap", ""}},
 		tests:        []testName{{"internal/backup", "TestComputeVersionGap_SeparatesTwoRestoresOfABackupOfAnyAge"}},
 	},
 	{

@@ -118,7 +118,7 @@ func (e *Exporter) ExportBackup(ctx context.Context, directory backup.Directory,
 		readStored := func(visit kv.RecordVisitor) error {
 			return backup.VisitRecords(ctx, source, shardID, e.writeVersionCounter, visit)
 		}
-		return cut.VisitRecords(shardID, backup.VersionGap, readStored, visit)
+		return cut.VisitRecords(shardID, kv.VersionGap, readStored, visit)
 	}
 	return e.exportShards(ctx, len(source.Point.Shards), readRecords, &options)
 }
@@ -177,7 +177,7 @@ func (e *Exporter) exportShard(ctx context.Context, shardID uint32, readRecords 
 func (e *Exporter) writeVersionCounter(lastVersion uint64) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	counter := backup.SkipLostVersions(lastVersion)
+	counter := kv.SkipLostVersions(lastVersion)
 	if counter <= e.versionCounter {
 		return nil
 	}

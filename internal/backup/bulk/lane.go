@@ -15,6 +15,7 @@ import (
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -100,12 +101,11 @@ func (l *lane) writeBatches(ctx context.Context, records []numberedRecord) error
 	return nil
 }
 
-// raiseCounters adds the Unix time in microseconds to a version_counter line. A shard takes fewer
-// writes than one per microsecond, so a later import of one export, into any cluster, starts
-// above the versions that were assigned after an earlier one. For MinVersionCounter the shards use their own time.
+// raiseCounters treats a version_counter line as a restore treats its copy. So a later import of one export, into any cluster,
+// starts above the versions that were assigned after an earlier one. For MinVersionCounter the shards use their own time.
 func (l *lane) raiseCounters(ctx context.Context, counter numberedRecord) error {
 	if counter.versionCounter != request.MinVersionCounter {
-		counter.versionCounter = min(counter.versionCounter+uint64(max(time.Now().UnixMicro(), 0)), request.MaxVersionCounter)
+		counter.versionCounter = min(kv.SkipIssuedVersions(counter.versionCounter, time.Now()), request.MaxVersionCounter)
 	}
 	err := l.writeToAllShards(ctx, counter)
 	if counter.versionCounter == request.MinVersionCounter && errors.Is(err, client.ErrPermissionDenied) {

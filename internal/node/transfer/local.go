@@ -23,6 +23,11 @@ func (s *Service) StoreReplica(ctx context.Context, position *nodev1.CutPosition
 			return Capture{}, fmt.Errorf("%w: shard %d is at index %d of history %d, expected at least index %d of history %d",
 				consensus.ErrRefused, shard, replica.GetAppliedIndex(), historyNumber, position.Index, position.HistoryNumber)
 		}
+		// Before format version 6, a trusted disk changes only the terms.
+		if term := replica.GetAppliedTerm(); term < position.Term || consensus.ContradictsHistory(replica.ExportState(), position.Index, position.Term) {
+			return Capture{}, fmt.Errorf("%w: shard %d has term %d at index %d, and so lacks the entry with term %d at index %d",
+				consensus.ErrRefused, shard, term, replica.GetAppliedIndex(), position.Term, position.Index)
+		}
 		return s.CaptureApplied(replica)
 	}
 	return runInReadSlot(ctx, s.shardReadSlots, func() error {

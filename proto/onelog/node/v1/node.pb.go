@@ -880,8 +880,10 @@ type Restore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// SHA-256 of the backup's manifest.
 	ManifestDigest []byte `protobuf:"bytes,1,opt,name=manifest_digest,json=manifestDigest,proto3" json:"manifest_digest,omitempty"`
-	// Added to each shard's last_version.
+	// At format version 5: added to each shard's last_version.
 	VersionGap uint64 `protobuf:"varint,2,opt,name=version_gap,json=versionGap,proto3" json:"version_gap,omitempty"`
+	// From format version 6: the Unix time from which each shard's last_version is computed.
+	TimeUs int64 `protobuf:"varint,4,opt,name=time_us,json=timeUs,proto3" json:"time_us,omitempty"`
 	// The backup's cluster, which the nodes may still have as their cluster-id. 0 if it is unknown.
 	SourceClusterId uint64 `protobuf:"fixed64,3,opt,name=source_cluster_id,json=sourceClusterId,proto3" json:"source_cluster_id,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -928,6 +930,13 @@ func (x *Restore) GetManifestDigest() []byte {
 func (x *Restore) GetVersionGap() uint64 {
 	if x != nil {
 		return x.VersionGap
+	}
+	return 0
+}
+
+func (x *Restore) GetTimeUs() int64 {
+	if x != nil {
+		return x.TimeUs
 	}
 	return 0
 }
@@ -1026,7 +1035,7 @@ type Membership struct {
 	Origin *RecoveryOrigin `protobuf:"bytes,60,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The longest one that has not ended is in effect. Earlier releases ignore them.
 	ExpiryDelays []*ExpiryDelay `protobuf:"bytes,64,rep,name=expiry_delays,json=expiryDelays,proto3" json:"expiry_delays,omitempty"`
-	// Identifies the shard's log, whose indexes recover and restore reuse. Each of them sets a new number, and
+	// Identifies the shard's log, whose indexes recover, restore and TrustDisk reuse. Each of them sets a new number, and
 	// no change of the members does. It is 0 after init, and after those commands of an earlier release.
 	HistoryNumber uint64 `protobuf:"fixed64,71,opt,name=history_number,json=historyNumber,proto3" json:"history_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -4639,11 +4648,12 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\vreplica_ids\x18\x01 \x03(\x04R\n" +
 	"replicaIds\x12&\n" +
 	"\x0fnext_replica_id\x18\x02 \x01(\x04R\rnextReplicaId\x12-\n" +
-	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\"\x7f\n" +
+	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\"\x98\x01\n" +
 	"\aRestore\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x1f\n" +
 	"\vversion_gap\x18\x02 \x01(\x04R\n" +
-	"versionGap\x12*\n" +
+	"versionGap\x12\x17\n" +
+	"\atime_us\x18\x04 \x01(\x03R\x06timeUs\x12*\n" +
 	"\x11source_cluster_id\x18\x03 \x01(\x06R\x0fsourceClusterId\"u\n" +
 	"\x06Member\x12\x1d\n" +
 	"\n" +

@@ -248,6 +248,7 @@ func (m *Restore) CloneVT() *Restore {
 	}
 	r := new(Restore)
 	r.VersionGap = m.VersionGap
+	r.TimeUs = m.TimeUs
 	r.SourceClusterId = m.SourceClusterId
 	if rhs := m.ManifestDigest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -1782,6 +1783,9 @@ func (this *Restore) EqualVT(that *Restore) bool {
 		return false
 	}
 	if this.SourceClusterId != that.SourceClusterId {
+		return false
+	}
+	if this.TimeUs != that.TimeUs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4144,6 +4148,11 @@ func (m *Restore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TimeUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeUs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.SourceClusterId != 0 {
 		i -= 8
@@ -7715,6 +7724,9 @@ func (m *Restore) SizeVT() (n int) {
 	if m.SourceClusterId != 0 {
 		n += 9
 	}
+	if m.TimeUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeUs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -10695,6 +10707,25 @@ func (m *Restore) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SourceClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeUs", wireType)
+			}
+			m.TimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20592,6 +20623,25 @@ func (m *Restore) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SourceClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeUs", wireType)
+			}
+			m.TimeUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeUs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,26 @@
+package format
+
+import "time"
+
+// From version 6, the bits of a Raft term above epochShift are its epoch. A replica whose disk an operator trusts
+// raises it, because entries may be lost. Every replica begins a new history when it applies the first entry of
+// another epoch, so no crash of a leader can separate the two. The epoch is also the time of that event, in Unix seconds.
+const (
+	// EpochVersion is the first format version with epochs.
+	EpochVersion = 6
+	// epochShift leaves room for the terms that earlier versions have skipped, at 2^20 each time.
+	epochShift = 28
+	// maxEpochSeconds keeps a wrong clock from overflowing the 62 bits that an entry has for its term.
+	maxEpochSeconds = 1 << 33
+)
+
+// ChooseNextEpoch returns the first term of an epoch that follows both term and now.
+func ChooseNextEpoch(term uint64, now time.Time) uint64 {
+	return (max(term>>epochShift, uint64(min(max(now.Unix(), 0), maxEpochSeconds))) + 1) << epochShift
+}
+
+// BeginsEpoch reports whether an entry with term, which follows one with previousTerm, is the first of its epoch.
+func BeginsEpoch(previousTerm, term uint64) bool { return term>>epochShift > previousTerm>>epochShift }
+
+// GetEpochTime returns the time at which the epoch of term was chosen, or a later one.
+func GetEpochTime(term uint64) time.Time { return time.Unix(int64(term>>epochShift), 0) }

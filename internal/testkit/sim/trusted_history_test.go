@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"io"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/backup"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+func TestTrustDisks_BeginsAHistoryAsARecoveryDoes(t *testing.T) {
+	options := newOptions()
+	options.nodeCount, options.replicaCount = 3, 3
+	runIdleCluster(t, options, func(s *simulation) {
+		s.createWorkload()
+		key, holdKey := s.getKey(testedShard, "key"), s.getKey(testedShard, "hold")
+		hold := newPut(holdKey, "held")
+		hold.Operations[0].TtlMs = 10_000
+		require.Nil(s.t, request.SetOnExpiry(hold.Operations[0], []*onelogv1.Operation{{Type: request.Put, Key: holdKey, Value: []byte("refunded")}}))
+		s.applyRequest(hold)
+		time.Sleep(time.Second)
+		oldDisks := []*simdisk.Disk{s.nodes[0].getDisk().Clone(), s.nodes[1].getDisk().Clone()}
+		s.applyRequest(newPut(holdKey, "captured"))
+		lostVersion := s.applyRequest(newPut(key, "lost")).Results[0].Version
+
+		s.crashNodes(simdisk.PowerLoss, s.nodes...)
+		s.monitor.allowRecovery(s.nodes...)
+		for index, oldDisk := range oldDisks {
+			s.nodes[index].replaceDisk(oldDisk)
+			s.nodes[index].startProcess()
+		}
+		time.Sleep(3 * time.Second)
+		require.NoError(s.t, s.trustDisksUntilLed(append(s.listDataShards(), keyspace.MetadataShard)...))
+		require.Greater(s.t, s.applyRequest(newPut(key, "new")).Results[0].Version, lostVersion)
+		s.nodes[2].loseDisk()
+		s.nodes[2].startProcess()
+		s.waitUntilHealthy()
+		historyNumber := s.getHistoryNumber(testedShard)
+		require.NotZero(s.t, historyNumber)
+
+		// A replay of the log has the same result.
+		s.crashNodes(simdisk.ProcessCrash, s.nodes...)
+		s.startNodes()
+		time.Sleep(time.Minute)
+		require.Equal(s.t, "held", s.readValue(holdKey))
+		require.Equal(s.t, historyNumber, s.getHistoryNumber(testedShard))
+		s.applyRequest(newRequest(&onelogv1.Operation{Type: request.Resume, Key: holdKey}))
+		require.Equal(s.t, "refunded", s.readValue(holdKey))
+	})
+}
+
+// Before format version 6, the replica with the lost entries has the history number of the others.
+func TestWriteSnapshot_RefusesAReplicaWithAnotherTermAtThePosition(t *testing.T) {
+	options := newOptions()
+	directory := options.shareArchive()
+	runIdleCluster(t, options, func(s *simulation) {
+		run := s.startArchive(directory, backup.ArchiveOptions{})
+		point, cut, err := directory.FindCut(s.ctx, run.waitForPoint(maxPointAge))
+		require.NoError(s.t, err)
+		run.stop()
+		client := nodev1.NewArchiveClient(s.requireAdminClient(s.adminDialer.Dial).GetConnection(s.nodes[0].getClientAddress()))
+		writeSnapshot := func(position *nodev1.CutPosition) error {
+			stream, err := client.WriteSnapshot(s.ctx, &nodev1.WriteSnapshotRequest{
+				Location: directory.Path, ArchiveId: point.ArchiveID, FirstSegment: point.LastSegment + 1, Position: position,
+			})
+			for err == nil {
+				_, err = stream.Recv()
+			}
+			return err
+		}
+		position := cut.Positions[testedShard]
+		require.ErrorIs(s.t, writeSnapshot(position), io.EOF)
+		position.Term += 1 << 20
+		require.ErrorContains(s.t, writeSnapshot(position), "lacks the entry")
+	})
+}

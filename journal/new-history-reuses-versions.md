@@ -1,0 +1,38 @@
+---
+kind: bug
+area: recovery
+status: current
+---
+# `trust-disks` and `restore` reused versions, and a backup took a lost replica
+
+**Found by** independent checks by models.
+
+| How it showed | Cause |
+|---|---|
+| After a lossy `trust-disks`, version 2 named two values, and a stale compare-and-set succeeded. Holds whose capture was lost refunded themselves | The command raised only the term |
+| A backup passed `--check` with the lost records in place of acknowledged ones | The node with the abandoned log had the same history number and a sufficient index |
+| After a restore, an append got lower digits than an acknowledged one | A restore added the backup's age to its counter, but an import or another restore since had added more |
+
+**Fix.** The three commands share `kv.BeginHistory` and `kv.SkipIssuedVersions`. The import of an export uses the latter too.
+
+The counter is *set* to the time, at 1,024 versions per microsecond, instead of raised by it. A sum depends on the events in the copy's own past, so an older
+copy can end below a newer one. The factor puts the time above all that earlier releases have issued, and lets it outrun every shard's writes.
+A counter that is already ahead of the clock still rises by 2^40 plus the time.
+
+`trust-disks` copies no data, so it cannot install a state. The trusted replica chooses a term in a new *epoch*, which is also the time, and every replica begins
+the history when it applies that epoch's first entry. A node that stores a snapshot also compares its terms with the position's, which covers format version 5.
+
+| Option for `trust-disks` | Why not |
+|---|---|
+| Run `recover` on the running majority | It copies every shard after a mere reboot, and five replicas would refuse writes with three voters |
+| The first leader after a gap in the terms logs an effect | A crash between its empty entry and that effect hides the gap from the next leader. A field for the last gap would suspend every cluster at its upgrade that had ever used the command |
+| Keep the history number, so that valid cursors continue | A snapshot from before the command can be ahead of the archive's log, and on the lost branch. Each reader would need a rule of its own |
+
+**Cost.** Format version 6. No node can tell a harmless `trust-disks` from a lossy one, so each one needs `resume`, ends the feed's cursors, and makes an archive copy
+those shards again. Afterwards a term takes 9 bytes in each entry instead of 4. After any of the three commands, a version takes 9 bytes instead of 6 to 8.
+
+**Limits.** A disk that was rolled back to before the upgrade has the old topology, and only skips terms. An import of an export whose cluster began a history
+in the last 35 minutes, or of larger versions, puts the counter ahead of the time. A copy from before that import cannot know of it.
+
+**Tests.** `TestTrustDisks_BeginsAHistoryAsARecoveryDoes`, `TestSkipIssuedVersions_ExceedsTheVersionsOfAllEarlierHistories` and
+`TestWriteSnapshot_RefusesAReplicaWithAnotherTermAtThePosition`.
