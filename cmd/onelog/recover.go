@@ -81,7 +81,7 @@ Each surviving replica passes through a temporary file under TMPDIR.`,
 		}
 		if err != nil && result != nil && result.HistoryNumber != 0 {
 			// A repeat does not list the lost parts of the shards that serve again.
-			printParts(command.ErrOrStderr(), result.TransactionParts)
+			err = errors.Join(err, printWaitingParts(command, flags, result.TransactionParts))
 			fmt.Fprintln(command.ErrOrStderr(), resumeAdvice)
 		}
 		if err != nil {
