@@ -17,7 +17,7 @@ supersedes: [suspended-expiry.md]
 | Parts were in no list | The list was one command's output. An interrupted `recover`, a backup of the survivors and an export had none |
 | Parts aborted without `resume`, or new ones stuck | The home compared the command's wall clock with a participant's shard time |
 | A part of a silent home was listed as waiting, and later committed | No decision had been read, which counted as none |
-| A lost part was not listed | The survivor's uncommitted entries had taken the same versions |
+| A lost part was not listed | The survivor's uncommitted entries had taken the same versions, or had a decision that a later leader aborted |
 
 **Fix.** One [procedure](../docs/operate/reconcile.md), on state that the cluster keeps.
 

@@ -97,7 +97,7 @@ func ListParts(copies []ShardCopy) (parts []TransactionPart) {
 		for _, decision := range shard.State.GetDecisions() {
 			for _, decided := range decision.Parts {
 				partShardID := keyspace.GetShard(uint16(decided.Slot), shardCount)
-				if state := classifyDecidedPart(decision.AttemptId, decided.IntentId, copies[partShardID-1]); state != "" {
+				if state := classifyDecidedPart(decision.AttemptId, decided.IntentId, copies[partShardID-1], shard); state != "" {
 					parts = append(parts, TransactionPart{TransactionID: formatTransactionID(decision.AttemptId), State: state, ShardID: partShardID, HomeShardID: shardID})
 				}
 			}
@@ -110,15 +110,15 @@ func ListParts(copies []ShardCopy) (parts []TransactionPart) {
 }
 
 // classifyDecidedPart returns "" if shard has the intent or its commit.
-func classifyDecidedPart(attemptID, intentID uint64, shard ShardCopy) PartState {
-	isPart := func(intent *nodev1.Intent) bool { return intent.AttemptId == attemptID && intent.Id == intentID }
+func classifyDecidedPart(attemptID, intentID uint64, shard, home ShardCopy) PartState {
 	switch {
-	case !shard.IsIncomplete || shard.State == nil:
+	case shard.State == nil || slices.ContainsFunc(shard.State.Intents, func(intent *nodev1.Intent) bool { return intent.AttemptId == attemptID && intent.Id == intentID }):
 		return ""
-	case intentID > shard.State.LastVersion:
+	case shard.IsIncomplete && intentID > shard.State.LastVersion:
 		// The ID of an intent is a version of its shard.
 		return PartLost
-	case shard.MayHaveUncommitted && !slices.ContainsFunc(shard.State.Intents, isPart):
+	case shard.MayHaveUncommitted, home.MayHaveUncommitted:
+		// A later leader of the home aborts the part, if it has replaced the decision.
 		return PartMayBeLost
 	}
 	return ""

@@ -28,6 +28,10 @@ func TestListParts_NamesOnlyTheDecidedPartsThatARecoveredCopyLacks(t *testing.T)
 	// Version 10 may be that of another write, which no majority had.
 	copies[1].MayHaveUncommitted = true
 	require.Equal(t, append([]TransactionPart{{TransactionID: "0000000000000001", State: PartMayBeLost, ShardID: 2, HomeShardID: 1}}, expected...), ListParts(copies))
+
+	// The decisions may be uncommitted, so that intact shards have aborted their parts.
+	copies[0].IsIncomplete, copies[0].MayHaveUncommitted = true, true
+	require.Contains(t, ListParts(copies), TransactionPart{TransactionID: "0000000000000003", State: PartMayBeLost, ShardID: 3, HomeShardID: 1})
 }
 
 // The home may return with the decision.

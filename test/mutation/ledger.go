@@ -27,7 +27,7 @@ var ledgerMutations = []mutation{
 	{
 		name:         "stored_result_lacks_decision",
 		replacements: []replacement{{"internal/kv/idempotency.go", "task.Transaction.Origin != nil &&", "false &&"}},
-		tests:        []testName{{"internal/recovery", "TestReconcilePage_ConservesTheMoneyOfEveryCopy"}},
+		tests:        []testName{{"internal/testkit/sim", "TestQuery_LearnsAForgottenCommitFromTheStoredResult"}},
 	},
 	{
 		name:         "repeated_request_commits_earlier_attempt",

@@ -90,3 +90,19 @@ func TestRecover_ReportsTransactionsAndAbortsNoneBeforeAResume(t *testing.T) {
 		s.waitUntil(recoveryTimeout, "the end of all transactions", s.checkTransactionsEnded)
 	})
 }
+
+// A participant that has lost the commit would send this query again.
+func TestQuery_LearnsAForgottenCommitFromTheStoredResult(t *testing.T) {
+	runShardPair(t, func(p *shardPair) {
+		waitForCommit, waitForQuery := p.captureStep(request.Commit), p.captureStep(request.Query)
+		p.requireOutcome(request.Applied, p.startTransfer(5)())
+		commit, query := waitForCommit(), waitForQuery()
+		commit.pass()
+		p.waitUntil(recoveryTimeout, "the end of all transactions", p.checkTransactionsEnded)
+		answer := query.deliver()
+		p.requireOutcome(request.Applied, answer)
+		require.Equal(p.t, commit.IntentId, answer.IntentId)
+		query.answer(answer)
+		p.requireTransferred(5)
+	})
+}
