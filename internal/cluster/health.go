@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // maxHeadlineCauses is the number of problems, all of the worst severity, that a headline names.
@@ -45,7 +46,7 @@ const (
 	ShardUnderReplicated ShardState = "under-replicated"
 	ShardDamaged         ShardState = "damaged"
 	ShardDiskFull        ShardState = "disk-full"
-	// ShardStalled has a leader, but no majority of voters on nodes that can serve.
+	// ShardStalled has a leader that refuses writes.
 	ShardStalled    ShardState = "stalled"
 	ShardLeaderless ShardState = "leaderless"
 )
@@ -139,13 +140,9 @@ func (s *Status) classifyShards() {
 				shard.SpareVoterCount++
 			}
 		}
-		servingCount := 0
-		for _, id := range shard.Voters {
-			if node := nodes[id]; !node.isDown() && !node.isStalled() {
-				servingCount++
-			}
-		}
-		if servingCount < shard.majoritySize {
+		// A full disk also throttles its node, and is the more useful cause.
+		if shard.isRefusedByLeader() && !slices.Contains(s.DiskFullShards, shard.ID) ||
+			shard.writeRefusal == nodev1.ReplicaStatus_WRITE_REFUSAL_UNSPECIFIED && !shard.hasServingMajority(nodes) {
 			shardIDs[ShardStalled] = append(shardIDs[ShardStalled], shard.ID)
 		}
 	}
@@ -157,6 +154,17 @@ func (s *Status) classifyShards() {
 			}
 		}
 	}
+}
+
+// hasServingMajority stands in for the report of a leader with format version 5.
+func (s ShardStatus) hasServingMajority(nodes map[uint32]NodeStatus) bool {
+	servingCount := 0
+	for _, id := range s.Voters {
+		if node := nodes[id]; !node.isDown() && !node.isStalled() {
+			servingCount++
+		}
+	}
+	return servingCount >= s.majoritySize
 }
 
 // ListWorstShards returns up to limit shards that are not healthy. Those that refuse writes come first, and then

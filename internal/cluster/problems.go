@@ -21,6 +21,7 @@ func (s *Status) listProblems() []Problem {
 		s.listClockProblems(),
 		s.listElectionProblems(),
 		s.listNodeProblems(),
+		s.listWriteProblems(),
 		describeReplicas(s.WaitingReplicas, "replicas wait for more voters or for trust-disks",
 			`Start the nodes that have not answered. If they are lost, see "onelog trust-disks".`),
 		describeReplicas(s.ReplacedVoters, "voters are missing from their data directories",

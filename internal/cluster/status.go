@@ -154,6 +154,7 @@ type ShardStatus struct {
 	majoritySize int
 	// intactVoterIDs are the nodes of the live voters without damage.
 	intactVoterIDs []uint32
+	writeRefusal   nodev1.ReplicaStatus_WriteRefusal
 }
 
 // CollectStatus polls every node of the cluster that the endpoints belong to.
@@ -387,7 +388,7 @@ func (s *Survey) summarizeShard(id uint32, nodes map[uint32]*NodeStatus) ShardSt
 		return shard
 	}
 	leader := report.Leader.Status
-	shard.LeaderNodeID, shard.TimeAheadMs = report.Leader.NodeID, leader.TimeAheadMs
+	shard.LeaderNodeID, shard.TimeAheadMs, shard.writeRefusal = report.Leader.NodeID, leader.TimeAheadMs, leader.WriteRefusal
 	shard.addPaymentStatus(leader)
 	nodes[shard.LeaderNodeID].LeaderCount++
 	for index, member := range leader.Membership.GetMembers() {

@@ -30,6 +30,8 @@ type leadership struct {
 	sealTime int64
 	// stalledTicks counts the ticks for which proposals have waited since one was last applied.
 	stalledTicks int
+	// blockedTicks counts the ticks since a write could last start.
+	blockedTicks int
 	// unconfirmed are the reads whose response is computed. Each waits for its round, and for those before it.
 	unconfirmed    fifo.Queue[*Task]
 	confirmedRound uint64
@@ -137,6 +139,7 @@ func (s *Shard) tickLeader() (busy bool) {
 	s.resumeAfterErasure()
 	busy = s.refuseStalledTasks() || busy
 	busy = s.tickTransactions() || busy
+	busy = s.tickBlockedWrites() || busy
 	s.startSweep()
 	return s.tickTime() || busy
 }

@@ -120,6 +120,7 @@ func (s *Shard) GetStatus() *nodev1.ReplicaStatus {
 	intentCount, decisionCount := s.state.GetTransactionCounts()
 	status.IntentCount, status.DecisionCount = uint32(intentCount), uint32(decisionCount)
 	if s.IsReadyLeader() {
+		status.WriteRefusal = s.getWriteRefusal()
 		status.SuspendedExpiryKey = s.leader.evaluator.GetSuspendedExpiryKey()
 	}
 	return status

@@ -55,7 +55,7 @@ func (s *Shard) routeTask(task *Task) (needsLeadership bool) {
 	return false
 }
 
-// startWrite applies the rules of the task's class.
+// startWrite applies the rules of the task's class. getWriteRefusal must report each lasting refusal.
 func (s *Shard) startWrite(task *Task) {
 	rules, leads := task.getRules(), s.leader != nil
 	isStalled := leads && s.leader.isStalled()
@@ -72,6 +72,7 @@ func (s *Shard) startWrite(task *Task) {
 	case isStalled, s.mustWait(), !s.IsReadyLeader(), s.isDecisionHeld(task):
 		s.addWaiting(task)
 	default:
+		s.leader.blockedTicks = 0
 		s.evaluateTask(task)
 	}
 }

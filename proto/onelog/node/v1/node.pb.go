@@ -72,6 +72,72 @@ func (NodeDescriptor_State) EnumDescriptor() ([]byte, []int) {
 	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{1, 0}
 }
 
+// WriteRefusal is why a leader refuses writes, apart from lacks_space.
+type ReplicaStatus_WriteRefusal int32
+
+const (
+	// The replica does not lead, or has format version 5.
+	ReplicaStatus_WRITE_REFUSAL_UNSPECIFIED     ReplicaStatus_WriteRefusal = 0
+	ReplicaStatus_WRITE_REFUSAL_NONE            ReplicaStatus_WriteRefusal = 1
+	ReplicaStatus_WRITE_REFUSAL_NO_MAJORITY     ReplicaStatus_WriteRefusal = 2
+	ReplicaStatus_WRITE_REFUSAL_TOO_FEW_VOTERS  ReplicaStatus_WriteRefusal = 3
+	ReplicaStatus_WRITE_REFUSAL_COMMIT_STALLED  ReplicaStatus_WriteRefusal = 4
+	ReplicaStatus_WRITE_REFUSAL_THROTTLED       ReplicaStatus_WriteRefusal = 5
+	ReplicaStatus_WRITE_REFUSAL_NO_CLUSTER_TIME ReplicaStatus_WriteRefusal = 6
+	ReplicaStatus_WRITE_REFUSAL_LEADER_CHANGE   ReplicaStatus_WriteRefusal = 7
+)
+
+// Enum value maps for ReplicaStatus_WriteRefusal.
+var (
+	ReplicaStatus_WriteRefusal_name = map[int32]string{
+		0: "WRITE_REFUSAL_UNSPECIFIED",
+		1: "WRITE_REFUSAL_NONE",
+		2: "WRITE_REFUSAL_NO_MAJORITY",
+		3: "WRITE_REFUSAL_TOO_FEW_VOTERS",
+		4: "WRITE_REFUSAL_COMMIT_STALLED",
+		5: "WRITE_REFUSAL_THROTTLED",
+		6: "WRITE_REFUSAL_NO_CLUSTER_TIME",
+		7: "WRITE_REFUSAL_LEADER_CHANGE",
+	}
+	ReplicaStatus_WriteRefusal_value = map[string]int32{
+		"WRITE_REFUSAL_UNSPECIFIED":     0,
+		"WRITE_REFUSAL_NONE":            1,
+		"WRITE_REFUSAL_NO_MAJORITY":     2,
+		"WRITE_REFUSAL_TOO_FEW_VOTERS":  3,
+		"WRITE_REFUSAL_COMMIT_STALLED":  4,
+		"WRITE_REFUSAL_THROTTLED":       5,
+		"WRITE_REFUSAL_NO_CLUSTER_TIME": 6,
+		"WRITE_REFUSAL_LEADER_CHANGE":   7,
+	}
+)
+
+func (x ReplicaStatus_WriteRefusal) Enum() *ReplicaStatus_WriteRefusal {
+	p := new(ReplicaStatus_WriteRefusal)
+	*p = x
+	return p
+}
+
+func (x ReplicaStatus_WriteRefusal) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ReplicaStatus_WriteRefusal) Descriptor() protoreflect.EnumDescriptor {
+	return file_onelog_node_v1_node_proto_enumTypes[1].Descriptor()
+}
+
+func (ReplicaStatus_WriteRefusal) Type() protoreflect.EnumType {
+	return &file_onelog_node_v1_node_proto_enumTypes[1]
+}
+
+func (x ReplicaStatus_WriteRefusal) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ReplicaStatus_WriteRefusal.Descriptor instead.
+func (ReplicaStatus_WriteRefusal) EnumDescriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24, 0}
+}
+
 type NodeStatus_State int32
 
 const (
@@ -115,11 +181,11 @@ func (x NodeStatus_State) String() string {
 }
 
 func (NodeStatus_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_onelog_node_v1_node_proto_enumTypes[1].Descriptor()
+	return file_onelog_node_v1_node_proto_enumTypes[2].Descriptor()
 }
 
 func (NodeStatus_State) Type() protoreflect.EnumType {
-	return &file_onelog_node_v1_node_proto_enumTypes[1]
+	return &file_onelog_node_v1_node_proto_enumTypes[2]
 }
 
 func (x NodeStatus_State) Number() protoreflect.EnumNumber {
@@ -171,11 +237,11 @@ func (x ChangeMembershipRequest_Action) String() string {
 }
 
 func (ChangeMembershipRequest_Action) Descriptor() protoreflect.EnumDescriptor {
-	return file_onelog_node_v1_node_proto_enumTypes[2].Descriptor()
+	return file_onelog_node_v1_node_proto_enumTypes[3].Descriptor()
 }
 
 func (ChangeMembershipRequest_Action) Type() protoreflect.EnumType {
-	return &file_onelog_node_v1_node_proto_enumTypes[2]
+	return &file_onelog_node_v1_node_proto_enumTypes[3]
 }
 
 func (x ChangeMembershipRequest_Action) Number() protoreflect.EnumNumber {
@@ -226,11 +292,11 @@ func (x CutRequest_Step) String() string {
 }
 
 func (CutRequest_Step) Descriptor() protoreflect.EnumDescriptor {
-	return file_onelog_node_v1_node_proto_enumTypes[3].Descriptor()
+	return file_onelog_node_v1_node_proto_enumTypes[4].Descriptor()
 }
 
 func (CutRequest_Step) Type() protoreflect.EnumType {
-	return &file_onelog_node_v1_node_proto_enumTypes[3]
+	return &file_onelog_node_v1_node_proto_enumTypes[4]
 }
 
 func (x CutRequest_Step) Number() protoreflect.EnumNumber {
@@ -2154,7 +2220,8 @@ type ReplicaStatus struct {
 	OldestIntentHomeShardId uint32 `protobuf:"varint,103,opt,name=oldest_intent_home_shard_id,json=oldestIntentHomeShardId,proto3" json:"oldest_intent_home_shard_id,omitempty"`
 	OldestIntentKey         []byte `protobuf:"bytes,105,opt,name=oldest_intent_key,json=oldestIntentKey,proto3" json:"oldest_intent_key,omitempty"`
 	// The commits that the log has not forgotten.
-	DecisionCount uint32 `protobuf:"varint,104,opt,name=decision_count,json=decisionCount,proto3" json:"decision_count,omitempty"`
+	DecisionCount uint32                     `protobuf:"varint,104,opt,name=decision_count,json=decisionCount,proto3" json:"decision_count,omitempty"`
+	WriteRefusal  ReplicaStatus_WriteRefusal `protobuf:"varint,120,opt,name=write_refusal,json=writeRefusal,proto3,enum=onelog.node.v1.ReplicaStatus_WriteRefusal" json:"write_refusal,omitempty"`
 	// The first entry in the log, and the first that it keeps for a feed, an archive or a backup, or 0.
 	FirstIndex         uint64 `protobuf:"varint,110,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	FirstRetainedIndex uint64 `protobuf:"varint,111,opt,name=first_retained_index,json=firstRetainedIndex,proto3" json:"first_retained_index,omitempty"`
@@ -2428,6 +2495,13 @@ func (x *ReplicaStatus) GetDecisionCount() uint32 {
 		return x.DecisionCount
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetWriteRefusal() ReplicaStatus_WriteRefusal {
+	if x != nil {
+		return x.WriteRefusal
+	}
+	return ReplicaStatus_WRITE_REFUSAL_UNSPECIFIED
 }
 
 func (x *ReplicaStatus) GetFirstIndex() uint64 {
@@ -4757,7 +4831,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x10GetStatusRequest\x12#\n" +
 	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\x12$\n" +
 	"\x0eprobed_node_id\x18\n" +
-	" \x01(\rR\fprobedNodeIdJ\x04\b\x02\x10\x03\"\x9c\v\n" +
+	" \x01(\rR\fprobedNodeIdJ\x04\b\x02\x10\x03\"\xf9\r\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +
@@ -4804,10 +4878,20 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x14oldest_intent_age_ms\x18f \x01(\x04R\x11oldestIntentAgeMs\x12<\n" +
 	"\x1boldest_intent_home_shard_id\x18g \x01(\rR\x17oldestIntentHomeShardId\x12*\n" +
 	"\x11oldest_intent_key\x18i \x01(\fR\x0foldestIntentKey\x12%\n" +
-	"\x0edecision_count\x18h \x01(\rR\rdecisionCount\x12\x1f\n" +
+	"\x0edecision_count\x18h \x01(\rR\rdecisionCount\x12O\n" +
+	"\rwrite_refusal\x18x \x01(\x0e2*.onelog.node.v1.ReplicaStatus.WriteRefusalR\fwriteRefusal\x12\x1f\n" +
 	"\vfirst_index\x18n \x01(\x04R\n" +
 	"firstIndex\x120\n" +
-	"\x14first_retained_index\x18o \x01(\x04R\x12firstRetainedIndexJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\xc0\f\n" +
+	"\x14first_retained_index\x18o \x01(\x04R\x12firstRetainedIndex\"\x89\x02\n" +
+	"\fWriteRefusal\x12\x1d\n" +
+	"\x19WRITE_REFUSAL_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12WRITE_REFUSAL_NONE\x10\x01\x12\x1d\n" +
+	"\x19WRITE_REFUSAL_NO_MAJORITY\x10\x02\x12 \n" +
+	"\x1cWRITE_REFUSAL_TOO_FEW_VOTERS\x10\x03\x12 \n" +
+	"\x1cWRITE_REFUSAL_COMMIT_STALLED\x10\x04\x12\x1b\n" +
+	"\x17WRITE_REFUSAL_THROTTLED\x10\x05\x12!\n" +
+	"\x1dWRITE_REFUSAL_NO_CLUSTER_TIME\x10\x06\x12\x1f\n" +
+	"\x1bWRITE_REFUSAL_LEADER_CHANGE\x10\aJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\xc0\f\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -5068,177 +5152,179 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 	return file_onelog_node_v1_node_proto_rawDescData
 }
 
-var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
+var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
 var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
-	(NodeStatus_State)(0),               // 1: onelog.node.v1.NodeStatus.State
-	(ChangeMembershipRequest_Action)(0), // 2: onelog.node.v1.ChangeMembershipRequest.Action
-	(CutRequest_Step)(0),                // 3: onelog.node.v1.CutRequest.Step
-	(*Empty)(nil),                       // 4: onelog.node.v1.Empty
-	(*NodeDescriptor)(nil),              // 5: onelog.node.v1.NodeDescriptor
-	(*AdoptionToken)(nil),               // 6: onelog.node.v1.AdoptionToken
-	(*LogPosition)(nil),                 // 7: onelog.node.v1.LogPosition
-	(*Placement)(nil),                   // 8: onelog.node.v1.Placement
-	(*Topology)(nil),                    // 9: onelog.node.v1.Topology
-	(*RevokedCertificate)(nil),          // 10: onelog.node.v1.RevokedCertificate
-	(*ValidReplicas)(nil),               // 11: onelog.node.v1.ValidReplicas
-	(*Restore)(nil),                     // 12: onelog.node.v1.Restore
-	(*Member)(nil),                      // 13: onelog.node.v1.Member
-	(*Membership)(nil),                  // 14: onelog.node.v1.Membership
-	(*ExpiryDelay)(nil),                 // 15: onelog.node.v1.ExpiryDelay
-	(*VoterClock)(nil),                  // 16: onelog.node.v1.VoterClock
-	(*Absence)(nil),                     // 17: onelog.node.v1.Absence
-	(*Sighting)(nil),                    // 18: onelog.node.v1.Sighting
-	(*RecoveryOrigin)(nil),              // 19: onelog.node.v1.RecoveryOrigin
-	(*AppliedState)(nil),                // 20: onelog.node.v1.AppliedState
-	(*ErasureKey)(nil),                  // 21: onelog.node.v1.ErasureKey
-	(*GraceBound)(nil),                  // 22: onelog.node.v1.GraceBound
-	(*TermStart)(nil),                   // 23: onelog.node.v1.TermStart
-	(*Rewind)(nil),                      // 24: onelog.node.v1.Rewind
-	(*ImportFence)(nil),                 // 25: onelog.node.v1.ImportFence
-	(*Identity)(nil),                    // 26: onelog.node.v1.Identity
-	(*GetStatusRequest)(nil),            // 27: onelog.node.v1.GetStatusRequest
-	(*ReplicaStatus)(nil),               // 28: onelog.node.v1.ReplicaStatus
-	(*NodeStatus)(nil),                  // 29: onelog.node.v1.NodeStatus
-	(*Load)(nil),                        // 30: onelog.node.v1.Load
-	(*JoinRequest)(nil),                 // 31: onelog.node.v1.JoinRequest
-	(*ChangeMembershipRequest)(nil),     // 32: onelog.node.v1.ChangeMembershipRequest
-	(*TransferLeadershipRequest)(nil),   // 33: onelog.node.v1.TransferLeadershipRequest
-	(*EraseReplicaRequest)(nil),         // 34: onelog.node.v1.EraseReplicaRequest
-	(*EraseStoreRequest)(nil),           // 35: onelog.node.v1.EraseStoreRequest
-	(*TrustDiskRequest)(nil),            // 36: onelog.node.v1.TrustDiskRequest
-	(*BeginRecoveryRequest)(nil),        // 37: onelog.node.v1.BeginRecoveryRequest
-	(*RecoveryCondition)(nil),           // 38: onelog.node.v1.RecoveryCondition
-	(*ReplicaPosition)(nil),             // 39: onelog.node.v1.ReplicaPosition
-	(*SetRecoveryTopologyRequest)(nil),  // 40: onelog.node.v1.SetRecoveryTopologyRequest
-	(*ShardRequest)(nil),                // 41: onelog.node.v1.ShardRequest
-	(*RetainLogRequest)(nil),            // 42: onelog.node.v1.RetainLogRequest
-	(*CutRequest)(nil),                  // 43: onelog.node.v1.CutRequest
-	(*CutResponse)(nil),                 // 44: onelog.node.v1.CutResponse
-	(*CutPosition)(nil),                 // 45: onelog.node.v1.CutPosition
-	(*SnapshotTarget)(nil),              // 46: onelog.node.v1.SnapshotTarget
-	(*InstallProgress)(nil),             // 47: onelog.node.v1.InstallProgress
-	(*ReplicaRequest)(nil),              // 48: onelog.node.v1.ReplicaRequest
-	(*Repair)(nil),                      // 49: onelog.node.v1.Repair
-	(*RepairPage)(nil),                  // 50: onelog.node.v1.RepairPage
-	(*EntryBatch)(nil),                  // 51: onelog.node.v1.EntryBatch
-	(*SnapshotChunk)(nil),               // 52: onelog.node.v1.SnapshotChunk
-	(*GetChecksumRequest)(nil),          // 53: onelog.node.v1.GetChecksumRequest
-	(*Checksum)(nil),                    // 54: onelog.node.v1.Checksum
-	nil,                                 // 55: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
-	nil,                                 // 56: onelog.node.v1.NodeStatus.CountersEntry
-	nil,                                 // 57: onelog.node.v1.RecoveryCondition.ReplicasEntry
-	nil,                                 // 58: onelog.node.v1.RetainLogRequest.IndexesEntry
-	nil,                                 // 59: onelog.node.v1.CutResponse.LeaderNodeIdsEntry
-	(*RepairPage_Entry)(nil),            // 60: onelog.node.v1.RepairPage.Entry
-	(*RepairPage_Gap)(nil),              // 61: onelog.node.v1.RepairPage.Gap
-	(*Intent)(nil),                      // 62: onelog.node.v1.Intent
-	(*Decision)(nil),                    // 63: onelog.node.v1.Decision
-	(*Suspension)(nil),                  // 64: onelog.node.v1.Suspension
+	(ReplicaStatus_WriteRefusal)(0),     // 1: onelog.node.v1.ReplicaStatus.WriteRefusal
+	(NodeStatus_State)(0),               // 2: onelog.node.v1.NodeStatus.State
+	(ChangeMembershipRequest_Action)(0), // 3: onelog.node.v1.ChangeMembershipRequest.Action
+	(CutRequest_Step)(0),                // 4: onelog.node.v1.CutRequest.Step
+	(*Empty)(nil),                       // 5: onelog.node.v1.Empty
+	(*NodeDescriptor)(nil),              // 6: onelog.node.v1.NodeDescriptor
+	(*AdoptionToken)(nil),               // 7: onelog.node.v1.AdoptionToken
+	(*LogPosition)(nil),                 // 8: onelog.node.v1.LogPosition
+	(*Placement)(nil),                   // 9: onelog.node.v1.Placement
+	(*Topology)(nil),                    // 10: onelog.node.v1.Topology
+	(*RevokedCertificate)(nil),          // 11: onelog.node.v1.RevokedCertificate
+	(*ValidReplicas)(nil),               // 12: onelog.node.v1.ValidReplicas
+	(*Restore)(nil),                     // 13: onelog.node.v1.Restore
+	(*Member)(nil),                      // 14: onelog.node.v1.Member
+	(*Membership)(nil),                  // 15: onelog.node.v1.Membership
+	(*ExpiryDelay)(nil),                 // 16: onelog.node.v1.ExpiryDelay
+	(*VoterClock)(nil),                  // 17: onelog.node.v1.VoterClock
+	(*Absence)(nil),                     // 18: onelog.node.v1.Absence
+	(*Sighting)(nil),                    // 19: onelog.node.v1.Sighting
+	(*RecoveryOrigin)(nil),              // 20: onelog.node.v1.RecoveryOrigin
+	(*AppliedState)(nil),                // 21: onelog.node.v1.AppliedState
+	(*ErasureKey)(nil),                  // 22: onelog.node.v1.ErasureKey
+	(*GraceBound)(nil),                  // 23: onelog.node.v1.GraceBound
+	(*TermStart)(nil),                   // 24: onelog.node.v1.TermStart
+	(*Rewind)(nil),                      // 25: onelog.node.v1.Rewind
+	(*ImportFence)(nil),                 // 26: onelog.node.v1.ImportFence
+	(*Identity)(nil),                    // 27: onelog.node.v1.Identity
+	(*GetStatusRequest)(nil),            // 28: onelog.node.v1.GetStatusRequest
+	(*ReplicaStatus)(nil),               // 29: onelog.node.v1.ReplicaStatus
+	(*NodeStatus)(nil),                  // 30: onelog.node.v1.NodeStatus
+	(*Load)(nil),                        // 31: onelog.node.v1.Load
+	(*JoinRequest)(nil),                 // 32: onelog.node.v1.JoinRequest
+	(*ChangeMembershipRequest)(nil),     // 33: onelog.node.v1.ChangeMembershipRequest
+	(*TransferLeadershipRequest)(nil),   // 34: onelog.node.v1.TransferLeadershipRequest
+	(*EraseReplicaRequest)(nil),         // 35: onelog.node.v1.EraseReplicaRequest
+	(*EraseStoreRequest)(nil),           // 36: onelog.node.v1.EraseStoreRequest
+	(*TrustDiskRequest)(nil),            // 37: onelog.node.v1.TrustDiskRequest
+	(*BeginRecoveryRequest)(nil),        // 38: onelog.node.v1.BeginRecoveryRequest
+	(*RecoveryCondition)(nil),           // 39: onelog.node.v1.RecoveryCondition
+	(*ReplicaPosition)(nil),             // 40: onelog.node.v1.ReplicaPosition
+	(*SetRecoveryTopologyRequest)(nil),  // 41: onelog.node.v1.SetRecoveryTopologyRequest
+	(*ShardRequest)(nil),                // 42: onelog.node.v1.ShardRequest
+	(*RetainLogRequest)(nil),            // 43: onelog.node.v1.RetainLogRequest
+	(*CutRequest)(nil),                  // 44: onelog.node.v1.CutRequest
+	(*CutResponse)(nil),                 // 45: onelog.node.v1.CutResponse
+	(*CutPosition)(nil),                 // 46: onelog.node.v1.CutPosition
+	(*SnapshotTarget)(nil),              // 47: onelog.node.v1.SnapshotTarget
+	(*InstallProgress)(nil),             // 48: onelog.node.v1.InstallProgress
+	(*ReplicaRequest)(nil),              // 49: onelog.node.v1.ReplicaRequest
+	(*Repair)(nil),                      // 50: onelog.node.v1.Repair
+	(*RepairPage)(nil),                  // 51: onelog.node.v1.RepairPage
+	(*EntryBatch)(nil),                  // 52: onelog.node.v1.EntryBatch
+	(*SnapshotChunk)(nil),               // 53: onelog.node.v1.SnapshotChunk
+	(*GetChecksumRequest)(nil),          // 54: onelog.node.v1.GetChecksumRequest
+	(*Checksum)(nil),                    // 55: onelog.node.v1.Checksum
+	nil,                                 // 56: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	nil,                                 // 57: onelog.node.v1.NodeStatus.CountersEntry
+	nil,                                 // 58: onelog.node.v1.RecoveryCondition.ReplicasEntry
+	nil,                                 // 59: onelog.node.v1.RetainLogRequest.IndexesEntry
+	nil,                                 // 60: onelog.node.v1.CutResponse.LeaderNodeIdsEntry
+	(*RepairPage_Entry)(nil),            // 61: onelog.node.v1.RepairPage.Entry
+	(*RepairPage_Gap)(nil),              // 62: onelog.node.v1.RepairPage.Gap
+	(*Intent)(nil),                      // 63: onelog.node.v1.Intent
+	(*Decision)(nil),                    // 64: onelog.node.v1.Decision
+	(*Suspension)(nil),                  // 65: onelog.node.v1.Suspension
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
-	55, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
-	6,  // 2: onelog.node.v1.NodeDescriptor.adoption_token:type_name -> onelog.node.v1.AdoptionToken
-	5,  // 3: onelog.node.v1.Topology.nodes:type_name -> onelog.node.v1.NodeDescriptor
-	8,  // 4: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
-	12, // 5: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
-	11, // 6: onelog.node.v1.Topology.valid_replicas:type_name -> onelog.node.v1.ValidReplicas
-	10, // 7: onelog.node.v1.Topology.revoked_certificates:type_name -> onelog.node.v1.RevokedCertificate
-	13, // 8: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
-	17, // 9: onelog.node.v1.Membership.absences:type_name -> onelog.node.v1.Absence
-	19, // 10: onelog.node.v1.Membership.origin:type_name -> onelog.node.v1.RecoveryOrigin
-	15, // 11: onelog.node.v1.Membership.expiry_delays:type_name -> onelog.node.v1.ExpiryDelay
-	16, // 12: onelog.node.v1.ExpiryDelay.voter_clocks:type_name -> onelog.node.v1.VoterClock
-	18, // 13: onelog.node.v1.Absence.sightings:type_name -> onelog.node.v1.Sighting
-	14, // 14: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
-	25, // 15: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
-	24, // 16: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
-	24, // 17: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
-	22, // 18: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
-	23, // 19: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
-	62, // 20: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
-	63, // 21: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
-	64, // 22: onelog.node.v1.AppliedState.suspension:type_name -> onelog.node.v1.Suspension
-	21, // 23: onelog.node.v1.AppliedState.erasure_keys:type_name -> onelog.node.v1.ErasureKey
-	14, // 24: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
-	1,  // 25: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
-	5,  // 26: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
-	28, // 27: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	56, // 28: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
-	30, // 29: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
-	7,  // 30: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
-	9,  // 31: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
-	2,  // 32: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
-	14, // 33: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	57, // 34: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
-	38, // 35: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	9,  // 36: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
-	38, // 37: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	58, // 38: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
-	3,  // 39: onelog.node.v1.CutRequest.step:type_name -> onelog.node.v1.CutRequest.Step
-	45, // 40: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
-	59, // 41: onelog.node.v1.CutResponse.leader_node_ids:type_name -> onelog.node.v1.CutResponse.LeaderNodeIdsEntry
-	13, // 42: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
-	38, // 43: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
-	49, // 44: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
-	20, // 45: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
-	60, // 46: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
-	61, // 47: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
-	46, // 48: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	20, // 49: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	7,  // 50: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
-	39, // 51: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
-	27, // 52: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	31, // 53: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	31, // 54: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	9,  // 55: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	4,  // 56: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	32, // 57: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	33, // 58: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	34, // 59: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	35, // 60: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	36, // 61: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	37, // 62: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
-	40, // 63: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	52, // 64: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	48, // 65: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	48, // 66: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
-	48, // 67: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	42, // 68: onelog.node.v1.Node.RetainLog:input_type -> onelog.node.v1.RetainLogRequest
-	41, // 69: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	43, // 70: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
-	41, // 71: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	53, // 72: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	4,  // 73: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	29, // 74: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	4,  // 75: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	4,  // 76: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	4,  // 77: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	9,  // 78: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	14, // 79: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	4,  // 80: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	4,  // 81: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	4,  // 82: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	4,  // 83: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	4,  // 84: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	4,  // 85: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	47, // 86: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	52, // 87: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	50, // 88: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
-	51, // 89: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	4,  // 90: onelog.node.v1.Node.RetainLog:output_type -> onelog.node.v1.Empty
-	52, // 91: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	44, // 92: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
-	54, // 93: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	54, // 94: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	4,  // 95: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	74, // [74:96] is the sub-list for method output_type
-	52, // [52:74] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	56, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	7,  // 2: onelog.node.v1.NodeDescriptor.adoption_token:type_name -> onelog.node.v1.AdoptionToken
+	6,  // 3: onelog.node.v1.Topology.nodes:type_name -> onelog.node.v1.NodeDescriptor
+	9,  // 4: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
+	13, // 5: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
+	12, // 6: onelog.node.v1.Topology.valid_replicas:type_name -> onelog.node.v1.ValidReplicas
+	11, // 7: onelog.node.v1.Topology.revoked_certificates:type_name -> onelog.node.v1.RevokedCertificate
+	14, // 8: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
+	18, // 9: onelog.node.v1.Membership.absences:type_name -> onelog.node.v1.Absence
+	20, // 10: onelog.node.v1.Membership.origin:type_name -> onelog.node.v1.RecoveryOrigin
+	16, // 11: onelog.node.v1.Membership.expiry_delays:type_name -> onelog.node.v1.ExpiryDelay
+	17, // 12: onelog.node.v1.ExpiryDelay.voter_clocks:type_name -> onelog.node.v1.VoterClock
+	19, // 13: onelog.node.v1.Absence.sightings:type_name -> onelog.node.v1.Sighting
+	15, // 14: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
+	26, // 15: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
+	25, // 16: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
+	25, // 17: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
+	23, // 18: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
+	24, // 19: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
+	63, // 20: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
+	64, // 21: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
+	65, // 22: onelog.node.v1.AppliedState.suspension:type_name -> onelog.node.v1.Suspension
+	22, // 23: onelog.node.v1.AppliedState.erasure_keys:type_name -> onelog.node.v1.ErasureKey
+	15, // 24: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
+	1,  // 25: onelog.node.v1.ReplicaStatus.write_refusal:type_name -> onelog.node.v1.ReplicaStatus.WriteRefusal
+	2,  // 26: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
+	6,  // 27: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
+	29, // 28: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
+	57, // 29: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	31, // 30: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
+	8,  // 31: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
+	10, // 32: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
+	3,  // 33: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
+	15, // 34: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
+	58, // 35: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	39, // 36: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	10, // 37: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
+	39, // 38: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	59, // 39: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
+	4,  // 40: onelog.node.v1.CutRequest.step:type_name -> onelog.node.v1.CutRequest.Step
+	46, // 41: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
+	60, // 42: onelog.node.v1.CutResponse.leader_node_ids:type_name -> onelog.node.v1.CutResponse.LeaderNodeIdsEntry
+	14, // 43: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	39, // 44: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
+	50, // 45: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
+	21, // 46: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
+	61, // 47: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
+	62, // 48: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
+	47, // 49: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	21, // 50: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	8,  // 51: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
+	40, // 52: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	28, // 53: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	32, // 54: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	32, // 55: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	10, // 56: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	5,  // 57: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	33, // 58: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	34, // 59: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	35, // 60: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	36, // 61: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	37, // 62: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	38, // 63: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	41, // 64: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	53, // 65: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	49, // 66: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	49, // 67: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
+	49, // 68: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	43, // 69: onelog.node.v1.Node.RetainLog:input_type -> onelog.node.v1.RetainLogRequest
+	42, // 70: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	44, // 71: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
+	42, // 72: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	54, // 73: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	5,  // 74: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	30, // 75: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	5,  // 76: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	5,  // 77: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	5,  // 78: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	10, // 79: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	15, // 80: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	5,  // 81: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	5,  // 82: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	5,  // 83: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	5,  // 84: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	5,  // 85: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	5,  // 86: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	48, // 87: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	53, // 88: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	51, // 89: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
+	52, // 90: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	5,  // 91: onelog.node.v1.Node.RetainLog:output_type -> onelog.node.v1.Empty
+	53, // 92: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	45, // 93: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
+	55, // 94: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	55, // 95: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	5,  // 96: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	75, // [75:97] is the sub-list for method output_type
+	53, // [53:75] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -5252,7 +5338,7 @@ func file_onelog_node_v1_node_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
-			NumEnums:      4,
+			NumEnums:      5,
 			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,

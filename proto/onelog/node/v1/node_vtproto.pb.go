@@ -699,6 +699,7 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.OldestIntentAgeMs = m.OldestIntentAgeMs
 	r.OldestIntentHomeShardId = m.OldestIntentHomeShardId
 	r.DecisionCount = m.DecisionCount
+	r.WriteRefusal = m.WriteRefusal
 	r.FirstIndex = m.FirstIndex
 	r.FirstRetainedIndex = m.FirstRetainedIndex
 	if rhs := m.MatchIndexes; rhs != nil {
@@ -2529,6 +2530,9 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 		return false
 	}
 	if this.FirstRetainedIndex != that.FirstRetainedIndex {
+		return false
+	}
+	if this.WriteRefusal != that.WriteRefusal {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5224,6 +5228,13 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WriteRefusal != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteRefusal))
+		i--
+		dAtA[i] = 0x7
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.FirstRetainedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstRetainedIndex))
@@ -8262,6 +8273,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.FirstRetainedIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FirstRetainedIndex))
+	}
+	if m.WriteRefusal != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WriteRefusal))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14044,6 +14058,25 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstRetainedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteRefusal", wireType)
+			}
+			m.WriteRefusal = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteRefusal |= ReplicaStatus_WriteRefusal(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -23954,6 +23987,25 @@ func (m *ReplicaStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FirstRetainedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 120:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteRefusal", wireType)
+			}
+			m.WriteRefusal = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteRefusal |= ReplicaStatus_WriteRefusal(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
