@@ -90,6 +90,9 @@ func listNodeFaults() []nodeFault {
 		getDetail: describeWallClock, singular: "has a wrong wall clock", plural: "have wrong wall clocks", isHarmless: true,
 	}, {
 		getDetail: describePinning, singular: "cannot truncate its log", plural: "cannot truncate their logs", isHarmless: true,
+	}, {
+		getDetail: describePurgeProblem, singular: "has an overdue purge", plural: "have overdue purges", isHarmless: true,
+		advice: "Their files still have erased values. Restore the named shard, or free disk space. The purge then continues by itself.",
 	}}
 }
 
@@ -132,6 +135,13 @@ func describeSlowness(node NodeStatus) string {
 		return ""
 	}
 	return fmt.Sprintf("Node %d is slow and yields its leaderships: %s", node.ID, node.SlowReason)
+}
+
+func describePurgeProblem(node NodeStatus) string {
+	if node.PurgeProblem == "" {
+		return ""
+	}
+	return fmt.Sprintf("Node %d has not purged erased values: %s", node.ID, node.PurgeProblem)
 }
 
 func describeWallClock(node NodeStatus) string {

@@ -114,6 +114,8 @@ type NodeStatus struct {
 	LacksClusterTime bool `json:"lacks_cluster_time,omitempty"`
 	// SlowReason is set while the node is much slower than its peers, and therefore yields its leaderships.
 	SlowReason string `json:"slow_reason,omitempty"`
+	// PurgeProblem is set while the node's files keep erased values for longer than they should.
+	PurgeProblem string `json:"purge_problem,omitempty"`
 
 	// copyCount of the repairing replicas are no voters yet.
 	copyCount int
@@ -328,7 +330,7 @@ func (s *Survey) summarizeNode(descriptor *nodev1.NodeDescriptor) NodeStatus {
 		return node
 	}
 	node.WallClockAheadMs, node.MaxFormatVersion = reported.GetWallClockAheadMs(), format.GetSupportedVersion(reported)
-	node.AwaitsAcceptClock = reported.AwaitsAcceptClock
+	node.AwaitsAcceptClock, node.PurgeProblem = reported.AwaitsAcceptClock, reported.PurgeProblem
 	// Format version 1 reports neither clock.
 	node.LacksClusterTime = len(reported.Replicas) > 0 && reported.WallClockMs != 0 && reported.ClusterTimeMs == 0
 	node.State, node.Ready, node.Problem = formatState(reported.State.String()), reported.Ready, reported.Problem

@@ -16,12 +16,11 @@ import (
 // purgeHost implements purge.Host.
 type purgeHost struct{ *store }
 
-func (s *store) runPurger() {
-	purger := purge.Purger{
+func (s *store) newPurger() *purge.Purger {
+	return &purge.Purger{
 		Host: purgeHost{s}, FS: s.config.FS, Clock: s.config.Clock, Logger: s.logger,
 		Path: s.node.directory.JoinPath(datadir.PurgeName), Interval: s.config.PurgeInterval,
 	}
-	purger.Run(s.ctx)
 }
 
 func (h purgeHost) ListPositions(ctx context.Context) (map[uint32]purge.Position, error) {
@@ -62,6 +61,10 @@ func (h purgeHost) RollOverLog(ctx context.Context) (uint64, error) { return h.l
 
 func (h purgeHost) PurgeLog(ctx context.Context, sequence uint64) error {
 	return h.log.Purge(ctx, sequence)
+}
+
+func (h purgeHost) CheckLogPurged(shard uint32, sequence uint64) error {
+	return h.log.CheckPurged(shard, sequence)
 }
 
 func (h purgeHost) PurgeShard(ctx context.Context, shard uint32) (flushedTime uint64, err error) {

@@ -69,7 +69,7 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 	for _, w := range s.workers {
 		status.MemtableBytes += uint64(w.memtableBytes.Load())
 	}
-	status.SlowReason = s.health.GetSlowReason()
+	status.SlowReason, status.PurgeProblem = s.health.GetSlowReason(), s.purger.GetProblem()
 	space := s.space.report.Load()
 	status.FreeBytes, status.ReserveBytes, status.DiskBytes = uint64(space.freeBytes), uint64(space.reserveBytes), space.diskBytes
 	status.Problem = s.describeProblem(space, tables.MaintenanceProblem)

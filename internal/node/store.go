@@ -16,6 +16,7 @@ import (
 	"github.com/dorellpay/onelog/internal/mesh"
 	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/node/health"
+	"github.com/dorellpay/onelog/internal/node/purge"
 	"github.com/dorellpay/onelog/internal/node/repair"
 	"github.com/dorellpay/onelog/internal/node/transfer"
 	"github.com/dorellpay/onelog/internal/storage/disk"
@@ -50,6 +51,7 @@ type store struct {
 	peers           *transfer.Peers
 	transfers       *transfer.Service
 	repairs         *repair.Service
+	purger          *purge.Purger
 	recovery        *recoveryGuard
 	checksums       checksumRegistry
 	scanJobs        chan readJob
@@ -138,7 +140,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	s.startJob(s.monitorSpace)
 	s.startJob(func() { s.repairs.Run(s.ctx) })
 	s.startJob(s.clearTailLoss)
-	s.startJob(s.runPurger)
+	s.startJob(func() { s.purger.Run(s.ctx) })
 	for _, w := range s.workers {
 		s.jobs.Go(w.run)
 	}
@@ -224,7 +226,7 @@ func (s *store) openFiles() (err error) {
 	s.health.SetTransport(s.transport)
 	s.peers = &transfer.Peers{Transport: s.transport, LoadTopology: s.node.LoadTopology, Dial: s.config.Dial, StartJob: s.startJob}
 	s.transfers = newTransferService(s)
-	s.repairs = newRepairService(s)
+	s.repairs, s.purger = newRepairService(s), s.newPurger()
 	s.attachSteadyStore()
 	return s.recoverReplicas()
 }

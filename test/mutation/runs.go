@@ -47,6 +47,11 @@ var runMutations = []mutation{
 		tests:        nameEngineTests("TestPurge_LeavesNoOldVersionInAnyFile"),
 	},
 	{
+		name:         "reader_races_with_a_trim",
+		replacements: []replacement{{"internal/storage/logstore/read.go", "s.purgeMoves.waitForReplacement()", ""}},
+		tests:        []testName{{"internal/storage/logstore", "TestPurge_TakesNoReadDuringATrimForDamage"}},
+	},
+	{
 		name:         "seal_keeps_old_bytes",
 		replacements: []replacement{{"internal/storage/logstore/purge.go", "&& !full.isNewFile", "&& false"}},
 		tests:        []testName{{"internal/storage/logstore", "TestPurge_RemovesEveryByteOfEarlierEntriesAndKeepsLaterOnes"}},

@@ -5,16 +5,19 @@
 //
 //  1. The round lists the replicas with an erasure that no round has covered, and starts new log files.
 //  2. It waits for the interval, in which followers and readers of the log get the earlier entries.
-//  3. It flushes and rewrites the listed shards, and deletes the log files from before step 1.
+//  3. Its shards become due. Each is flushed and rewritten, the log files from before step 1 are deleted, and the next round starts.
 //
 // The log also keeps the entries of a removed replica, whose later erasures the node never sees. So a removal starts a round too.
 // For the same reason, so does a stored result with a value of another partition, until it has expired.
 //
-// Invariant: the stored progress covers an erasure only after step 3. Each step can be repeated, so a crash or a
-// damaged progress file only delays or repeats a round. An erasure waits for at most two rounds.
+// Invariants:
+//   - The stored progress covers an erasure only once neither the tables nor the log have it. Each step can be repeated,
+//     so a crash or a damaged progress file only delays or repeats a round.
+//   - No round waits for a due shard, and no shard for another. So an erasure waits for at most two intervals and the copies.
 package purge
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -22,7 +25,8 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/clock"
@@ -50,11 +54,13 @@ type Position struct {
 type Host interface {
 	// ListPositions returns the positions by shard. The log has durably stored the entries that they cover.
 	ListPositions(ctx context.Context) (map[uint32]Position, error)
-	// RollOverLog starts new log files. PurgeLog deletes all that was written before the call that returned sequence.
+	// RollOverLog starts new log files. PurgeLog deletes what was written before the call that returned sequence, except
+	// for the shards that cannot flush. CheckLogPurged follows it, and fails while the shard has such entries.
 	RollOverLog(ctx context.Context) (sequence uint64, err error)
 	PurgeLog(ctx context.Context, sequence uint64) error
+	CheckLogPurged(shard uint32, sequence uint64) error
 	// PurgeShard flushes a shard and rewrites its tables. It returns a deadline time that the flushed state has
-	// reached, or the maximum if the node has no replica.
+	// reached, or the maximum if the node has no replica. Calls are concurrent.
 	PurgeShard(ctx context.Context, shard uint32) (flushedTime uint64, err error)
 }
 
@@ -66,6 +72,31 @@ type progress struct {
 	LogSequence uint64              `json:"log_sequence"`
 	// StartTimeMs is a time of Purger.Clock.
 	StartTimeMs int64 `json:"start_time_ms"`
+	// Due has the shards of ended rounds that are not purged yet. An earlier release lists them again instead.
+	Due map[uint32]dueShard `json:"due,omitempty"`
+}
+
+// dueShard has the position and the log sequence of the last round that has listed a shard, and the end of the first one.
+type dueShard struct {
+	Position    Position `json:"position"`
+	LogSequence uint64   `json:"log_sequence"`
+	DueTimeMs   int64    `json:"due_time_ms"`
+}
+
+func (p progress) cloneMaps() progress {
+	next := p
+	next.Purged, next.Pending, next.Due = map[uint32]Position{}, maps.Clone(p.Pending), map[uint32]dueShard{}
+	maps.Copy(next.Purged, p.Purged)
+	maps.Copy(next.Due, p.Due)
+	return next
+}
+
+// isPurged reports whether the progress covers position.
+func (p progress) isPurged(shard uint32, position Position) bool {
+	purged := p.Purged[shard]
+	// A recovery can set a shard back, so any other end is a new one.
+	isCovered := position.ErasureEnd == purged.ErasureEnd && position.ForeignResultCount == purged.ForeignResultCount
+	return (position.ErasureEnd == 0 || isCovered) && position.RemovedReplicaID <= purged.RemovedReplicaID
 }
 
 // Purger runs the rounds of one store.
@@ -79,7 +110,15 @@ type Purger struct {
 	Interval time.Duration
 
 	progress progress
+	// logTask is nil before the first due shard. shardTasks has the last task of each due shard.
+	logTask    *task
+	shardTasks map[uint32]*task
+	goroutines sync.WaitGroup
+	problem    atomic.Pointer[string]
 }
+
+// GetProblem describes an overdue or failing purge, or returns "". It does not block.
+func (p *Purger) GetProblem() string { return *cmp.Or(p.problem.Load(), new("")) }
 
 // Run returns when ctx ends.
 func (p *Purger) Run(ctx context.Context) {
@@ -87,11 +126,21 @@ func (p *Purger) Run(ctx context.Context) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		p.Logger.Warn("purging every erased partition again, because the progress is unreadable", "error", err)
 	}
+	p.shardTasks = map[uint32]*task{}
+	defer p.goroutines.Wait()
 	for clock.Sleep(ctx, min(p.Interval/pollCount, maxPollInterval)) == nil {
-		err = p.advanceRound(ctx)
-		if err != nil && ctx.Err() == nil {
-			p.Logger.Warn("purging erased partitions failed and will be retried", "error", err)
+		problem, err := p.finishDueShards()
+		err = errors.Join(err, p.advanceRound(ctx))
+		if p.startTasks(ctx); ctx.Err() != nil {
+			return
 		}
+		if err != nil {
+			problem = cmp.Or(problem, err.Error())
+		}
+		if problem != "" && problem != p.GetProblem() {
+			p.Logger.Warn("the purge of erased partitions is overdue and will be retried", "problem", problem)
+		}
+		p.problem.Store(&problem)
 	}
 }
 
@@ -103,58 +152,31 @@ func (p *Purger) advanceRound(ctx context.Context) error {
 		if now < p.progress.StartTimeMs+p.Interval.Milliseconds() {
 			return nil
 		}
-		err := p.finishRound(ctx)
-		if err != nil {
-			return err
+		next := p.progress.cloneMaps()
+		for shard, position := range next.Pending {
+			next.Due[shard] = dueShard{Position: position, LogSequence: next.LogSequence, DueTimeMs: min(cmp.Or(next.Due[shard].DueTimeMs, now), now)}
 		}
+		// This needs no write: after a restart, the stored round ends again.
+		next.Pending = nil
+		p.progress = next
 	}
 	return p.startRound(ctx)
 }
 
+// startRound also lists the due shards, whose purge may fail or precede the end of an erasure.
 func (p *Purger) startRound(ctx context.Context) error {
 	pending, err := p.Host.ListPositions(ctx)
-	maps.DeleteFunc(pending, func(shard uint32, position Position) bool {
-		purged := p.progress.Purged[shard]
-		// A recovery can set a shard back, so any other end is a new one.
-		isCovered := position.ErasureEnd == purged.ErasureEnd && position.ForeignResultCount == purged.ForeignResultCount
-		return (position.ErasureEnd == 0 || isCovered) && position.RemovedReplicaID <= purged.RemovedReplicaID
-	})
+	maps.DeleteFunc(pending, p.progress.isPurged)
 	if err != nil || len(pending) == 0 {
 		return err
 	}
-	sequence, err := p.Host.RollOverLog(ctx)
+	next := p.progress
+	next.LogSequence, err = p.Host.RollOverLog(ctx)
 	if err != nil {
 		return fmt.Errorf("start new log files: %w", err)
 	}
-	return p.storeProgress(progress{Purged: p.progress.Purged, Pending: pending, LogSequence: sequence, StartTimeMs: p.Clock.GetUnixMilli()})
-}
-
-// finishRound leaves a shard that fails to the next round, so that it delays no other.
-func (p *Purger) finishRound(ctx context.Context) error {
-	err := p.Host.PurgeLog(ctx, p.progress.LogSequence)
-	if err != nil {
-		return fmt.Errorf("delete the log files up to sequence %d: %w", p.progress.LogSequence, err)
-	}
-	for _, shard := range slices.Sorted(maps.Keys(p.progress.Pending)) {
-		position := p.progress.Pending[shard]
-		flushedTime, err := p.Host.PurgeShard(ctx, shard)
-		if ctx.Err() != nil {
-			return context.Cause(ctx)
-		} else if err != nil {
-			p.Logger.Warn("purging a shard failed and will be retried", "shard", shard, "error", err)
-		}
-		next := progress{Purged: map[uint32]Position{}, Pending: maps.Clone(p.progress.Pending), LogSequence: p.progress.LogSequence, StartTimeMs: p.progress.StartTimeMs}
-		maps.Copy(next.Purged, p.progress.Purged)
-		if delete(next.Pending, shard); err == nil && flushedTime >= position.ErasureEnd {
-			next.Purged[shard] = position
-		}
-		err = p.storeProgress(next)
-		if err != nil {
-			return err
-		}
-	}
-	p.Logger.Info("finished a purge of erased partitions and removed replicas")
-	return nil
+	next.Pending, next.StartTimeMs = pending, p.Clock.GetUnixMilli()
+	return p.storeProgress(next)
 }
 
 func (p *Purger) loadProgress() error {

@@ -39,7 +39,7 @@ func (v *View) Detach() error {
 // retainFiles requires that an iterator pins the tables.
 func (e *Engine) retainFiles(levels [][]pebble.SSTableInfo) *detachedCursor {
 	cursor := &detachedCursor{engine: e, levels: levels}
-	e.fs.retained.addTables(cursor.getFileSizes())
+	e.fs.retained.addTables(cursor.listFiles())
 	return cursor
 }
 
@@ -82,13 +82,13 @@ type detachedCursor struct {
 	err    error
 }
 
-// getFileSizes returns the sizes by path.
-func (c *detachedCursor) getFileSizes() map[string]uint64 {
-	sizes := map[string]uint64{}
+// listFiles returns the files by path.
+func (c *detachedCursor) listFiles() map[string]retainedFile {
+	e, files := c.engine, map[string]retainedFile{}
 	for _, table := range slices.Concat(c.levels...) {
-		sizes[c.engine.fs.PathJoin(c.engine.options.Directory, getFileName(table))] = table.Size
+		files[e.fs.PathJoin(e.options.Directory, getFileName(table))] = retainedFile{size: table.Size, owner: e.findShard(table.Smallest.UserKey)}
 	}
-	return sizes
+	return files
 }
 
 func (c *detachedCursor) seekFirstKey(lower, upper []byte) {
@@ -116,7 +116,7 @@ func (c *detachedCursor) close() {
 		return
 	}
 	defer e.calls.Done()
-	for _, path := range e.fs.retained.removeTables(c.getFileSizes()) {
+	for _, path := range e.fs.retained.removeTables(c.listFiles()) {
 		_ = e.fs.Remove(path) // The next Open deletes a file that remains.
 	}
 }

@@ -98,7 +98,9 @@ type Engine struct {
 	passFlushCount atomic.Uint64
 	runCandidates  shardQueue
 	// runLock serializes the tasks that replace runs. It precedes the lock of a shard.
-	runLock                     chan struct{}
+	runLock chan struct{}
+	// purgeLock serializes the copies of purges. It precedes runLock.
+	purgeLock                   chan struct{}
 	runMaintainer, filterLoader backgroundJob
 	isLoadingFilters            atomic.Bool
 
@@ -161,6 +163,7 @@ func newEngine(options Options) *Engine {
 		hashSeed:       maphash.MakeSeed(),
 		filterRequests: make(chan *shard),
 		runLock:        make(chan struct{}, 1),
+		purgeLock:      make(chan struct{}, 1),
 		runMaintainer:  backgroundJob{wakeup: make(chan struct{}, 1)},
 		filterLoader:   backgroundJob{wakeup: make(chan struct{}, 1)},
 		iterators:      map[*pebble.Iterator]struct{}{},

@@ -25,12 +25,26 @@ func (e *Engine) Purge(ctx context.Context, span keyspace.Span) error {
 	}
 	defer e.calls.Done()
 	owner := e.registerShard(span)
-	for _, step := range []func(context.Context, *shard) error{e.purgeMainKeys, e.purgeRuns, e.waitForObsoleteFiles} {
-		if err := step(ctx, owner); err != nil {
-			return fmt.Errorf("purge shard %d: %w", span.Shard, e.checkError(err))
-		}
+	err := e.copyShard(ctx, owner)
+	if err == nil {
+		err = e.waitForObsoleteFiles(ctx, owner)
+	}
+	if err != nil {
+		return fmt.Errorf("purge shard %d: %w", span.Shard, e.checkError(err))
 	}
 	return nil
+}
+
+// copyShard copies one shard at a time, so that concurrent purges keep the pace of maintenance.
+func (e *Engine) copyShard(ctx context.Context, owner *shard) error {
+	if err := e.acquireLock(ctx, e.purgeLock); err != nil {
+		return err
+	}
+	defer func() { <-e.purgeLock }()
+	if err := e.purgeMainKeys(ctx, owner); err != nil {
+		return err
+	}
+	return e.purgeRuns(ctx, owner)
 }
 
 // purgeMainKeys starts a rewrite and continues it. Maintenance or another purge may do the same, under the shard's lock.
@@ -81,6 +95,7 @@ func (e *Engine) purgeRuns(ctx context.Context, owner *shard) error {
 }
 
 // waitForObsoleteFiles returns once each table file that is not live now has been deleted or has become live.
+// It does not wait for those that a view of another shard retains.
 func (e *Engine) waitForObsoleteFiles(ctx context.Context, owner *shard) error {
 	var awaited []string
 	for isFirst := true; ; isFirst = false {
@@ -101,7 +116,7 @@ func (e *Engine) waitForObsoleteFiles(ctx context.Context, owner *shard) error {
 		slices.Sort(names)
 		awaited = slices.DeleteFunc(awaited, func(name string) bool {
 			_, exists := slices.BinarySearch(names, name)
-			return !isTable(name) || !exists || liveNames[name]
+			return !isTable(name) || !exists || liveNames[name] || e.fs.retained.belongsToOtherShard(e.fs.PathJoin(e.options.Directory, name), owner)
 		})
 		if len(awaited) == 0 {
 			break

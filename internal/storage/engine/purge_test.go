@@ -96,3 +96,21 @@ func TestPurge_RemovesTheFilesWhoseRemovalHasFailed(t *testing.T) {
 		require.Empty(t, f.findInFiles(record))
 	})
 }
+
+func TestPurge_WaitsOnlyForTheDetachedViewsOfItsShard(t *testing.T) {
+	testWithRuns(t, nil, func(t *testing.T, f *runFixture) {
+		other := testSpans[1]
+		f.flushRecords(makeRecords(f.span, 0, 10, 0), 1)
+		require.NoError(t, installModel(f.engine, other, shardModel{index: 1, records: makeRecords(other, 0, 10, 0)}))
+		view := newDetachedView(t, f.engine, other.StateKey, other.End)
+		otherResult := make(chan error, 1)
+		go func() { otherResult <- f.engine.Purge(t.Context(), other) }()
+		time.Sleep(time.Minute)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.NoError(t, f.engine.Purge(ctx, f.span))
+		require.Empty(t, otherResult, "the purge has ended while a view keeps the old tables")
+		require.NoError(t, view.Close())
+		require.NoError(t, <-otherResult)
+	})
+}

@@ -17,29 +17,32 @@ type retainedFiles struct {
 }
 
 type retainedFile struct {
-	size      uint64
+	size uint64
+	// owner is the shard of the file's first key. A file has the records of only one.
+	owner     *shard
 	viewCount int
 	// isObsolete is set once Pebble has tried to remove the file.
 	isObsolete bool
 }
 
-// addTables retains the files of one view. sizes is indexed by path.
-func (r *retainedFiles) addTables(sizes map[string]uint64) {
+// addTables retains the files of one view. tables is indexed by path, and has their sizes and owners.
+func (r *retainedFiles) addTables(tables map[string]retainedFile) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.files == nil {
 		r.files = map[string]retainedFile{}
 	}
-	for path, size := range sizes {
-		r.files[path] = retainedFile{size: size, viewCount: r.files[path].viewCount + 1}
+	for path, file := range tables {
+		file.viewCount = r.files[path].viewCount + 1
+		r.files[path] = file
 	}
 }
 
 // removeTables reverses addTables, and returns the sorted paths that the caller must remove.
-func (r *retainedFiles) removeTables(sizes map[string]uint64) (obsoletePaths []string) {
+func (r *retainedFiles) removeTables(tables map[string]retainedFile) (obsoletePaths []string) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	for path := range sizes {
+	for path := range tables {
 		file := r.files[path]
 		if file.viewCount--; file.viewCount > 0 {
 			r.files[path] = file
@@ -64,6 +67,14 @@ func (r *retainedFiles) postponeRemoval(path string) bool {
 		r.files[path], r.obsoleteSize = file, r.obsoleteSize+file.size
 	}
 	return isRetained
+}
+
+// belongsToOtherShard reports whether a view retains path, and that file has no record of owner.
+func (r *retainedFiles) belongsToOtherShard(path string, owner *shard) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	fileOwner := r.files[path].owner
+	return fileOwner != nil && fileOwner != owner
 }
 
 func (r *retainedFiles) getObsoleteSize() uint64 {

@@ -129,7 +129,7 @@ func (m *maintainer) getSpaceError() error {
 // runPass runs every step. A step that finds the disk full does not stop the
 // later ones, which may free space.
 func (m *maintainer) runPass() (spaceError error) {
-	for _, step := range []func() error{m.sealSegments, m.dropSegments, m.prepareSegments, m.publishSegments, m.deleteObsoleteFiles, m.moveEntries} {
+	for _, step := range []func() error{m.sealSegments, m.dropSegments, m.prepareSegments, m.publishSegments, m.deleteObsoleteFiles, m.moveEntries, m.trimMovedFile} {
 		if err := step(); isOutOfSpace(err) {
 			spaceError = err
 		} else if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -63,7 +64,7 @@ func TestPurge_RemovesEveryByteOfEarlierEntriesAndKeepsLaterOnes(t *testing.T) {
 
 				result := make(chan error, 1)
 				go func() { result <- h.store.Purge(context.Background(), sequence) }()
-				time.Sleep(time.Minute)
+				time.Sleep(purgeFlushTimeout / 2)
 				synctest.Wait()
 				require.Empty(t, result, "the purge has ended before the flush")
 				require.Contains(t, h.store.GetFlushCandidates(), uint32(idleShard))
@@ -100,5 +101,98 @@ func TestPurge_RepeatsARemovalThatHasFailed(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 		defer cancel()
 		require.NoError(t, h.store.Purge(ctx, sequence))
+	})
+}
+
+func (h *harness) listEntryPatterns(id uint32) (patterns [][]byte) {
+	for _, entry := range h.getState().shards[id].entries {
+		patterns = append(patterns, entry.Data[:32])
+	}
+	return patterns
+}
+
+// purgeBesideUnflushedShards leaves the entries of each of the shards 1 to 3 in one moved file.
+func (h *harness) purgeBesideUnflushedShards() (sequence uint64) {
+	for id := range uint32(4) {
+		h.append(id, 0, 200, 300)
+	}
+	h.flush(0, 0)
+	sequence, err := h.store.RollOver(context.Background())
+	require.NoError(h.t, err)
+	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
+	defer cancel()
+	require.NoError(h.t, h.store.Purge(ctx, sequence))
+	return sequence
+}
+
+func TestPurge_OfAShardWaitsForNoOther(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		sequence := h.purgeBesideUnflushedShards()
+		for id := range uint32(4) {
+			if id > 0 {
+				require.Error(t, h.store.CheckPurged(id, sequence))
+				h.flush(id, 0)
+				synctest.Wait()
+			}
+			require.NoError(t, h.store.CheckPurged(id, sequence))
+			h.verifyEntries()
+			h.restart(simdisk.PowerLoss)
+			require.Zero(t, h.countStoredEntries(h.listEntryPatterns(id)))
+			h.verifyEntries()
+			require.NoError(t, h.store.Purge(t.Context(), sequence))
+		}
+		require.Empty(t, h.listPaths(movedSuffix))
+	})
+}
+
+func TestPurge_RepeatsATrimAfterAFaultAtAnyStep(t *testing.T) {
+	for target, isReached := int64(1), true; isReached; target++ {
+		for _, losesPower := range []bool{false, true} {
+			runWithHarness(t, func(t *testing.T, h *harness) {
+				sequence := h.purgeBesideUnflushedShards()
+				synctest.Wait()
+				var count atomic.Int64
+				h.disk.SetHook(func(operation simdisk.Operation) error {
+					if !operation.Kind.IsMutation() || count.Add(1) != target {
+						return nil
+					} else if losesPower {
+						h.disk.Crash(simdisk.TornPowerLoss)
+					}
+					return syscall.ENOSPC
+				})
+				h.flush(1, 0)
+				time.Sleep(time.Minute)
+				h.disk.SetHook(nil)
+				if isReached = count.Load() >= target; losesPower {
+					h.restart(simdisk.PowerLoss)
+					require.NoError(t, h.store.Purge(t.Context(), sequence))
+				}
+				require.NoError(t, h.store.CheckPurged(1, sequence))
+				require.Zero(t, h.countStoredEntries(h.listEntryPatterns(1)))
+				h.verifyEntries()
+			})
+		}
+	}
+}
+
+// slowRenameFS returns from each rename late.
+type slowRenameFS struct{ disk.FS }
+
+func (fs slowRenameFS) Rename(oldPath, newPath string) error {
+	defer time.Sleep(10 * time.Millisecond)
+	return fs.FS.Rename(oldPath, newPath)
+}
+
+func TestPurge_TakesNoReadDuringATrimForDamage(t *testing.T) {
+	runWithHarness(t, func(t *testing.T, h *harness) {
+		sequence := h.purgeBesideUnflushedShards()
+		synctest.Wait()
+		h.store.directory.fs = slowRenameFS{h.store.directory.fs}
+		h.flush(1, 0)
+		for startTime := time.Now(); h.store.CheckPurged(1, sequence) != nil; {
+			require.Less(t, time.Since(startTime), time.Second)
+			require.NoError(t, h.readShard(3))
+			time.Sleep(time.Millisecond)
+		}
 	})
 }

@@ -196,6 +196,7 @@ func (s *Store) planRead(id uint32, low, high uint64) (sources []extentSource, e
 }
 
 func (s *Store) isCurrentSource(id uint32, source extentSource) bool {
+	s.purgeMoves.waitForReplacement()
 	current, err := s.planRead(id, source.firstIndex, source.firstIndex+1)
 	return err == nil && current[0].file == source.file && current[0].table == source.table
 }

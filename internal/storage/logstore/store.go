@@ -71,6 +71,7 @@ type Store struct {
 	hasChangedReaders atomic.Bool
 	// purgeSequence is the last segment that Purge has to delete.
 	purgeSequence uint64
+	purgeMoves    purgeMoves
 	// appendLimit bounds the headroom: see LimitAppends.
 	appendLimit int64
 

@@ -159,7 +159,7 @@ func (m *maintainer) releaseMovedFile(moved *segment) {
 
 // moveEntries copies the unflushed extents of the oldest pinned segment to its
 // moved file, if that segment would pass the replay budget before the next
-// rollover. The file is never copied again. One segment is moved per pass, so
+// rollover. Only a purge copies the file again. One segment is moved per pass, so
 // that a backlog does not delay the spares.
 func (m *maintainer) moveEntries() error {
 	s := m.store
@@ -167,42 +167,56 @@ func (m *maintainer) moveEntries() error {
 	if pinned == nil {
 		return nil
 	}
-	var data []byte
-	for i, source := range sources {
-		e := &f.extents[i]
-		err := s.directory.readBodies(source, source.firstIndex, source.lastIndex, maxSegmentSize+maxRecordSize, func(l location, _ uint64, body []byte) error {
-			l.offset = uint32(len(data))
-			data, e.locations = append(data, body...), append(e.locations, l)
-			return nil
-		})
-		if errors.Is(err, ErrChecksum) {
-			// The segment stays pinned until the shard's flush, which does not read the log.
-			s.options.Logger.Warn("cannot move a damaged log record", "shard", e.shard, "segment", pinned.sequence, "error", err)
-			m.damagedSegment, m.damagedShard = pinned, e.shard
-			return nil
-		} else if err != nil {
-			return fmt.Errorf("move entries of shard %d: %w", e.shard, err)
-		}
+	data, damagedShard, err := s.directory.encodeMovedFile(f, sources, pinned.salt)
+	if errors.Is(err, ErrChecksum) {
+		// The segment stays pinned until the shard's flush, which does not read the log.
+		s.options.Logger.Warn("cannot move a damaged log record", "shard", damagedShard, "segment", pinned.sequence, "error", err)
+		m.damagedSegment, m.damagedShard = pinned, damagedShard
+		return nil
+	} else if err != nil {
+		return err
 	}
-	f.dataSize = int64(len(data))
-	data = append(data, encodeFooter(f, pinned.salt)...)
-	f.setTableOffsets(f.dataSize)
 	if err := disk.ReplaceFile(s.directory.fs, s.directory.getPath(pinned.sequence, movedSuffix), data); err != nil {
 		return err
 	}
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.setMovedFile(pinned, f, int64(len(data)))
+	s.index.movedSegments = append(s.index.movedSegments, pinned)
+	return nil
+}
+
+// encodeMovedFile reads the extents of f from sources, and completes f. With an error it returns the shard of the failed read.
+func (d directory) encodeMovedFile(f *footer, sources []extentSource, salt uint64) (data []byte, failedShard uint32, _ error) {
+	for i, source := range sources {
+		e := &f.extents[i]
+		err := d.readBodies(source, source.firstIndex, source.lastIndex, maxSegmentSize+maxRecordSize, func(l location, _ uint64, body []byte) error {
+			l.offset = uint32(len(data))
+			data, e.locations = append(data, body...), append(e.locations, l)
+			return nil
+		})
+		if err != nil {
+			return nil, e.shard, fmt.Errorf("move entries of shard %d: %w", e.shard, err)
+		}
+	}
+	f.dataSize = int64(len(data))
+	data = append(data, encodeFooter(f, salt)...)
+	f.setTableOffsets(f.dataSize)
+	return data, 0, nil
+}
+
+// setMovedFile indexes the moved file of a segment, which has f and size bytes. It requires s.mutex.
+func (s *Store) setMovedFile(moved *segment, f *footer, size int64) {
+	moved.movedShards, moved.movedSize = nil, size
 	for _, stored := range f.extents {
-		pinned.movedShards = append(pinned.movedShards, stored.shard)
-		if shard, i := s.index.findExtent(stored.shard, pinned); shard != nil {
+		moved.movedShards = append(moved.movedShards, stored.shard)
+		if shard, i := s.index.findExtent(stored.shard, moved); shard != nil {
 			shard.extents[i].movedTable = stored.table
 		}
 	}
-	pinned.movedSize, s.index.movedSegments = int64(len(data)), append(s.index.movedSegments, pinned)
-	s.counters.MovedBytes += uint64(len(data))
-	wakeup.Signal(m.wake)
-	return nil
+	s.counters.MovedBytes += uint64(size)
+	wakeup.Signal(s.maintainer.wake)
 }
 
 // getNextAge returns the age of a segment at the next rollover. It must not be
@@ -233,7 +247,9 @@ func (s *Store) AssumeFlushed(id uint32) (index uint64) {
 func (s *Store) findSegmentToMove() *segment {
 	s.updateFlushLag()
 	pinned, active := s.index.findPinnedSegment(), s.index.getActiveSegment()
-	if pinned == nil || s.getNextAge(pinned) <= s.getMaxUnflushedAge() {
+	if pinned == nil || pinned.sequence <= s.purgeMoves.sequence.Load() {
+		return pinned
+	} else if s.getNextAge(pinned) <= s.getMaxUnflushedAge() {
 		return nil
 	}
 	growsWithoutEntries := alignToBlock(active.entrySize) < active.dataSize
@@ -259,13 +275,19 @@ func (m *maintainer) planMove() (pinned *segment, f *footer, sources []extentSou
 	m.releaseMovedFile(pinned)
 	path := s.directory.getPath(pinned.sequence, movedSuffix)
 	m.obsoletePaths = slices.DeleteFunc(m.obsoletePaths, func(other string) bool { return other == path })
+	f, sources = s.index.listUnflushedExtents(pinned)
+	return pinned, f, sources
+}
+
+// listUnflushedExtents returns the footer of a moved file, without its locations, and the source of each extent.
+func (x *logIndex) listUnflushedExtents(target *segment) (f *footer, sources []extentSource) {
 	f = &footer{}
-	for _, id := range slices.Sorted(maps.Keys(s.index.shards)) {
-		if s.index.hasUnflushedEntries(id, pinned) {
-			shard, i := s.index.findExtent(id, pinned)
+	for _, id := range slices.Sorted(maps.Keys(x.shards)) {
+		if x.hasUnflushedEntries(id, target) {
+			shard, i := x.findExtent(id, target)
 			f.extents = append(f.extents, footerExtent{shard: id, firstIndex: shard.extents[i].firstIndex, previousSequence: shard.getPreviousSequence(i)})
 			sources = append(sources, shard.getSource(i))
 		}
 	}
-	return pinned, f, sources
+	return f, sources
 }

@@ -104,3 +104,45 @@ func TestPurge_RemovesAValueFromTheResultsOfOtherPartitionsAfterTheirExpiry(t *t
 		require.Equal(s.t, roundCount, strings.Count(s.log.getText(), "finished a purge"), "the rounds continue after the last expiry")
 	})
 }
+
+// findPurgeProblem returns the details of the status's problem about purges, or nil.
+func (s *simulation) findPurgeProblem() []string {
+	for _, problem := range s.requireClusterStatus().Health.Problems {
+		if strings.Contains(problem.Summary, "overdue purge") {
+			return problem.Details
+		}
+	}
+	return nil
+}
+
+func TestPurge_WaitsForNoShardThatCannotFlushAndReportsIt(t *testing.T) {
+	const interval, heldShard, otherShard = 20 * time.Second, 1, 2
+	options := newOptions()
+	options.purgeInterval = interval
+	runIdleCluster(t, options, func(s *simulation) {
+		s.createWorkload()
+		// eraseValue returns the value that it has stored and erased.
+		eraseValue := func(shard uint32) string {
+			key, value := s.getKey(shard, "customer"), rand.Text()
+			s.applyRequest(newPut(key, value))
+			s.applyRequest(newRequest(&onelogv1.Operation{Type: request.Erase, Key: key}))
+			return value
+		}
+		s.nodes[0].heldShard.Store(heldShard)
+		heldValue := eraseValue(heldShard)
+		for range 2 {
+			value := eraseValue(otherShard)
+			time.Sleep(2*interval + copyTime)
+			require.Empty(s.t, s.findValue(value))
+		}
+		require.NotEmpty(s.t, s.findValue(heldValue))
+		time.Sleep(interval)
+		require.Len(s.t, s.findPurgeProblem(), 1)
+		require.Contains(s.t, s.findPurgeProblem()[0], "shard 1")
+
+		s.nodes[0].heldShard.Store(noShard)
+		time.Sleep(resultLifetime + 2*interval + copyTime)
+		require.Empty(s.t, s.findValue(heldValue))
+		require.Empty(s.t, s.findPurgeProblem())
+	})
+}

@@ -1,0 +1,32 @@
+---
+kind: bug
+area: storage
+status: current
+---
+# One shard without a majority stopped the purge of all others
+
+**Found by** an independent check by a model, on real processes.
+
+**How it showed.** Two nodes failed while a shard had a write in progress. A partition of another shard was erased, and with an interval of 2 s its value was still in the log after 60 s. Nothing warned.
+
+**Cause.** No flush releases an uncommitted entry, so its segment stayed, and the purge of the log waited without a limit. The tables and all later rounds waited for that.
+There were three more waits of this kind: for an unloaded replica's entries, for each earlier shard of the round, and for the tables that a backup of any shard kept.
+
+**Fix.** Each due shard has a task of its own, and no round waits for one. The log moves the entries of the shards that do not flush, and copies such a moved file again without each shard that has flushed since.
+A shard is purged once its tables are rewritten and no moved file lists it. The engine ignores the files that another shard's reader keeps. A purge that has failed, or has been due for another interval, is a problem in `status`.
+
+| Option | Verdict |
+|---|---|
+| Accept moved files, and never copy them again | A shard that was only slow then shares a file with one that is stuck, and waits for it |
+| Zero a flushed shard's bytes in the moved file | Keeps the offsets, but after a restart those entries look damaged |
+| Append the stuck entries to the log again | It races with their replica's own appends |
+| Move all unflushed entries at once, without the 2 s | With an interval below the log's cycle, each round would copy most of the replay budget |
+| A timeout for each step of the round | Each stuck shard would still add its timeout to the bound of the others |
+
+**Cost.** A shard that cannot flush gets its unflushed entries copied once per segment, and again when another shard leaves that file. The end of a purge is recorded at the next poll, at most a minute later.
+The file `purge` has one more field, which an earlier release ignores.
+
+**What remains.** A damaged log record that its replica cannot flush is not moved, and keeps the log of all shards until the repair. A snapshot of a shard without runs keeps the old tables of all shards until it ends. `status` reports both.
+
+**Tests.** `TestPurge_WaitsForNoShardThatCannotFlushAndReportsIt` in the simulation, `TestPurge_OfAShardWaitsForNoOther` and two tests of a trim in the log, and `TestPurge_WaitsOnlyForTheDetachedViewsOfItsShard` in the engine.
+`TestPurge_RemovesEveryByteOfEarlierEntriesAndKeepsLaterOnes` had required that a purge waits a minute for an idle shard. It now requires that for half of the timeout.
