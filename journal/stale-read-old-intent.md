@@ -25,7 +25,7 @@ one before it while that is younger than 10 s.
 
 ## Cost
 
-While no intent is old, a stale read makes one more comparison, with a cached lower bound of the IDs. A key that a stuck transaction writes stops serving stale reads after 5 to 10 s,
+A stale read examines only the old intents, which are listed once per refresh, and usually there is none. A key that a stuck transaction writes stops serving stale reads after 5 to 10 s,
 and at once on a replica that has just started.
 
 ## Test

@@ -3,7 +3,6 @@ package kv
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/txn/attempts"
@@ -34,8 +33,9 @@ type transactionTable struct {
 	decisionSize int
 	// decoded is nil, or has those of intents that a read has examined. Its messages are immutable.
 	decoded map[uint64]*nodev1.Intent
-	// minIntentID is at most the ID of any present or future intent.
-	minIntentID uint64
+	// oldIntents has the intents with an ID of at most maxOldIntentID, and may have resolved ones.
+	oldIntents     []*nodev1.Intent
+	maxOldIntentID uint64
 	// slab is the unused end of the allocation that has the latest encodings.
 	slab []byte
 }
@@ -142,17 +142,11 @@ func (s *State) GetOldestIntent() *nodev1.Intent {
 
 // HasIntentWith reports whether matches accepts a write of any intent.
 func (s *State) HasIntentWith(matches func(*nodev1.Intent_Write) bool) bool {
-	return s.transactions.hasIntentUpTo(math.MaxUint64, matches)
-}
-
-func (t *transactionTable) hasIntentUpTo(maxIntentID uint64, matches func(*nodev1.Intent_Write) bool) bool {
+	t := &s.transactions
 	if t.decoded == nil && t.intents.GetCount() > 0 {
 		t.decoded = map[uint64]*nodev1.Intent{}
 	}
 	for attemptID, stored := range t.intents.ListEntries() {
-		if stored.id > maxIntentID {
-			continue
-		}
 		intent := t.decoded[attemptID]
 		if intent == nil {
 			intent = stored.decodeIntent(attemptID)
@@ -177,17 +171,25 @@ func (s *State) MeetsIntent(task *Task) bool {
 }
 
 // MeetsOldIntent reports whether an intent with an ID of at most maxIntentID writes a record that a read or scan would return.
+// maxIntentID is an earlier result of GetMaxIntentID.
 func (s *State) MeetsOldIntent(task *Task, maxIntentID uint64) bool {
 	t := &s.transactions
-	if t.minIntentID > maxIntentID {
+	if t.maxOldIntentID != maxIntentID {
+		t.maxOldIntentID, t.oldIntents = maxIntentID, nil
+		for attemptID, stored := range t.intents.ListEntries() {
+			if stored.id <= maxIntentID {
+				t.oldIntents = append(t.oldIntents, stored.decodeIntent(attemptID))
+			}
+		}
+	}
+	t.oldIntents = slices.DeleteFunc(t.oldIntents, func(old *nodev1.Intent) bool { return t.intents.GetValue(old.AttemptId).id != old.Id })
+	if len(t.oldIntents) == 0 {
 		return false
 	}
-	t.minIntentID = s.lastVersion + 1
-	for _, stored := range t.intents.ListEntries() {
-		t.minIntentID = min(t.minIntentID, stored.id)
-	}
 	covers := task.getKeyFilter()
-	return t.hasIntentUpTo(maxIntentID, func(write *nodev1.Intent_Write) bool {
-		return write.OperationType != 0 && covers(aliasString(write.Key))
+	return slices.ContainsFunc(t.oldIntents, func(old *nodev1.Intent) bool {
+		return slices.ContainsFunc(old.Writes, func(write *nodev1.Intent_Write) bool {
+			return write.OperationType != 0 && covers(aliasString(write.Key))
+		})
 	})
 }
