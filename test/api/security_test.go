@@ -340,10 +340,9 @@ func (c secureCluster) testEarlyRefusals(t *testing.T) {
 }
 
 func (c secureCluster) testBackupMessages(t *testing.T) {
+	c.newCommandLine("backup").requireStatus(t, 0, "backup", filepath.Join(t.TempDir(), "backup"), "--endpoints="+c.endpoints[0])
 	ctx, connection := devtest.NewContext(t), c.servers[0].dialGRPC(t, c.loadConfig(t, "backup"))
-	_, err := nodev1.NewNodeClient(connection).GetStatus(ctx, &nodev1.GetStatusRequest{})
-	require.NoError(t, err)
-	_, err = nodev1.NewLogClient(connection).ReadLog(ctx, &nodev1.ReadLogRequest{Positions: slices.Repeat([]*nodev1.CutPosition{{}}, 1<<20)})
+	_, err := nodev1.NewLogClient(connection).ReadLog(ctx, &nodev1.ReadLogRequest{Positions: slices.Repeat([]*nodev1.CutPosition{{}}, 1<<20)})
 	require.ErrorContains(t, err, "exceeds this method's limit")
 	require.Regexp(t, `Log/ReadLog principal=backup .* result=InvalidArgument`, c.servers[0].readLog(t))
 }
