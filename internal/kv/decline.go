@@ -33,9 +33,10 @@ func appendReadClaims(scratch *Scratch) {
 	for index := range scratch.claims {
 		claim := &scratch.claims[index]
 		write := nodev1.Intent_Write{Key: claim.Key, Mode: nodev1.Intent_MODE_SHARED}
-		if claim.Mode == lock.Exclusive {
+		switch claim.Mode {
+		case lock.Exclusive:
 			write.Mode = nodev1.Intent_MODE_EXCLUSIVE_READ
-		} else if claim.Mode == lock.Escrow {
+		case lock.Escrow:
 			write.Mode, write.Delta, write.Min, write.Max = nodev1.Intent_MODE_ESCROW, claim.Increment.Delta, &claim.Increment.Min, &claim.Increment.Max
 		}
 		scratch.response = appendIntentWrite(scratch.response, &write)

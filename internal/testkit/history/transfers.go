@@ -48,10 +48,11 @@ func (l ledger) generateRequest(random *rand.Rand, value string, isFirst bool) *
 		operations = append(operations, l.newIncrement(random, accounts[0], 3*maxAmount))
 	case choice < 5:
 		operations = append(operations, l.newIncrement(random, accounts[0], -amount), l.newIncrement(random, accounts[1], amount))
-		if choice == 0 {
+		switch choice {
+		case 0:
 			operations[1].Delta--
 			operations = append(operations, l.newIncrement(random, accounts[2], 1))
-		} else if choice == 1 {
+		case 1:
 			// With two floors, a decline also reports that the earlier one has held.
 			operations[1].Delta += amount
 			operations = append(operations, l.newIncrement(random, accounts[2], -amount))
