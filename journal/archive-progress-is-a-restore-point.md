@@ -32,6 +32,8 @@ Such a point restores correctly, so it accepts it.
 
 Two series of cuts can deliver an older cut after a newer one, which would look like a step back of the clock and cost a manifest. The reader drops a cut whose attempt began before another cut arrived.
 
+The first version stored no segment while it created a manifest, which a check of the fix measured as a loss of 7 s at 1.3 s per request. A periodic manifest is now created beside the next segments.
+
 ## Two related faults
 
 A cut's time was read after the majority had confirmed the term, so with slow followers it was up to 242 ms later than writes that the cut lacked. It is now read while the writes are held.
@@ -39,6 +41,7 @@ Without cuts, the last entries before an idle period were not stored, because on
 
 ## Cost
 
+A backlog of 200 MB reached a directory at 121 to 162 MB/s, against 128 to 180 before (three alternating runs each, on a busy machine).
 Between regions, writes are held for one round trip every 2 s instead of every 3 to 6 s. While an archive or a backup runs, transactions across shards also wait for the hold of decisions, as they do for a feed.
 
 ## Tests

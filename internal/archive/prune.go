@@ -72,10 +72,10 @@ func (a *Archive) Prune(ctx context.Context, keepTime time.Time) (result PruneRe
 
 // checkRemainingBackups checks the oldest. It also reads all its bytes if no other one remains.
 func (a *Archive) checkRemainingBackups(ctx context.Context, manifests []*Manifest) error {
-	if len(manifests) == 1 {
-		return a.VerifyPart(ctx, manifests[0], 0, 1, func(uint32) {})
+	if err := a.CheckPoint(ctx, manifests[0]); err != nil || len(manifests) > 1 {
+		return err
 	}
-	return a.CheckPoint(ctx, manifests[0])
+	return a.VerifyPart(ctx, manifests[0], 0, 1, func(uint32) {})
 }
 
 // listUnusedObjects omits the snapshots that a writer may yet name: those that began after the newest manifest's.

@@ -132,7 +132,7 @@ func TestPrune_DeletesNothingIfTheOldestRemainingBackupIsDamaged(t *testing.T) {
 			require.NoError(t, test.damage(opened.location, &second.Shards[0]))
 			require.NoError(t, opened.CreateManifest(ctx, first, nil))
 			require.NoError(t, opened.CreateManifest(ctx, second, first))
-			require.ErrorIs(t, opened.VerifyPart(ctx, second, 0, 1, func(uint32) {}), ErrDamaged)
+			require.ErrorIs(t, opened.VerifySpan(ctx, &Span{First: second, Last: second}, func(uint32) {}), ErrDamaged)
 			requireRefusal := func() {
 				result, err := opened.Prune(ctx, second.CutTime)
 				require.ErrorIs(t, err, ErrDamaged)

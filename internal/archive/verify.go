@@ -31,13 +31,16 @@ func runConcurrently(ctx context.Context, count, limit int, task func(ctx contex
 func getRequestLimit() int { return max(runtime.GOMAXPROCS(0), prefetchCount) }
 
 // VerifyPart checks the stored bytes of one of partCount parts of a restore point, which together are all that it needs.
-// It needs no private key. onShard is called concurrently, after each snapshot.
+// It follows CheckPoint, and needs no private key. onShard is called concurrently, after each snapshot.
 func (a *Archive) VerifyPart(ctx context.Context, point *Manifest, partIndex, partCount int, onShard func(shardID uint32)) error {
 	return a.verifyPart(ctx, point, partIndex, partCount, onShard, func(*nodev1.SegmentHeader) {})
 }
 
-// VerifySpan is VerifyPart for all restore points of span, and sets their times. It also checks the label, which a writer needs.
+// VerifySpan is CheckPoint and VerifyPart for all restore points of span, and sets their times. It also checks the label, which a writer needs.
 func (a *Archive) VerifySpan(ctx context.Context, span *Span, onShard func(shardID uint32)) error {
+	if err := a.CheckPoint(ctx, span.Last); err != nil {
+		return err
+	}
 	first := span.First
 	times := make([]time.Time, span.Last.LastSegment-first.LastSegment+1)
 	times[0] = first.CutTime
@@ -53,11 +56,6 @@ func (a *Archive) VerifySpan(ctx context.Context, span *Span, onShard func(shard
 }
 
 func (a *Archive) verifyPart(ctx context.Context, point *Manifest, partIndex, partCount int, onShard func(uint32), onSegment func(*nodev1.SegmentHeader)) error {
-	if partIndex == 0 {
-		if err := a.CheckPoint(ctx, point); err != nil {
-			return err
-		}
-	}
 	firstSegment := point.GetFirstSegment()
 	objectCount := len(point.Shards) + int(point.LastSegment+1-firstSegment)
 	return runConcurrently(ctx, (objectCount+partCount-1-partIndex)/partCount, getRequestLimit(), func(ctx context.Context, offset int) error {

@@ -55,13 +55,15 @@ type archiver struct {
 	isRefused atomic.Bool
 
 	mutex sync.Mutex
-	// Only storeSegments changes header and manifest. Both are immutable, and nil before the first.
+	// Only storeSegments changes header, and only adoptManifest changes manifest. Both are immutable, and nil before the first.
 	header   *nodev1.SegmentHeader
 	manifest *archive.Manifest
 	// files has the newest snapshot of shard i+1 at index i, or the zero value.
 	files []archive.ShardFile
 	// isRepairing delays a manifest until all progress has been reported.
 	isRepairing bool
+	// isManifestPending is set while a manifest is being created.
+	isManifestPending bool
 	// isAudited is set after the first audit, and damagedManifest is the last one in which an audit has found damage.
 	isAudited       bool
 	damagedManifest *archive.Manifest
@@ -200,7 +202,7 @@ func (a *archiver) storeSegments(ctx context.Context, group *errgroup.Group, bui
 		if err != nil {
 			return err
 		}
-		previous, header, manifest := a.header, segment.Header, a.manifest
+		previous, header := a.header, segment.Header
 		isPoint := a.markPoint(segment)
 		if err := a.createSegment(ctx, segment.Segment); err != nil {
 			return err
@@ -208,6 +210,7 @@ func (a *archiver) storeSegments(ctx context.Context, group *errgroup.Group, bui
 		if err := waitForSignal(ctx, isConfirmed); err != nil {
 			return err
 		}
+		manifest := a.getManifest()
 		confirmSegment := func() error {
 			if err := a.archive.ConfirmSegments(ctx, manifest, previous, header); err != nil {
 				return err
@@ -217,14 +220,38 @@ func (a *archiver) storeSegments(ctx context.Context, group *errgroup.Group, bui
 			wakeup.Signal(isConfirmed)
 			return nil
 		}
-		if files := a.advanceHeader(header, isPoint); files == nil {
+		switch files := a.advanceHeader(header, isPoint); {
+		case files == nil:
 			group.Go(confirmSegment)
-		} else if err := confirmSegment(); err != nil {
-			return err
-		} else if err := a.createManifest(ctx, files, segment.cutTime); err != nil {
-			return err
+		case isPoint:
+			// The previous manifest covers the next points too, so they do not wait. Their confirmation includes the new one.
+			group.Go(func() error {
+				created, err := a.createManifest(ctx, confirmSegment, files, segment, false)
+				if err != nil {
+					return err
+				}
+				return a.adoptManifest(created)
+			})
+		default:
+			created, err := a.createManifest(ctx, confirmSegment, files, segment, manifest != nil && !a.continuesManifest(header))
+			if err == nil {
+				err = a.archive.ConfirmSegments(ctx, created, header)
+			}
+			if err == nil {
+				err = a.adoptManifest(created)
+			}
+			if err != nil {
+				return err
+			}
+			a.reportPoint(created, header)
 		}
 	}
+}
+
+func (a *archiver) getManifest() *archive.Manifest {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return a.manifest
 }
 
 func waitForSignal(ctx context.Context, signal <-chan struct{}) error {
@@ -247,7 +274,7 @@ func (a *archiver) continuesManifest(header *nodev1.SegmentHeader) bool {
 func (a *archiver) markPoint(segment sealedSegment) (isPoint bool) {
 	header := segment.Header
 	copyPoint(header, a.header)
-	isPoint = header.EndsAtCut && a.continuesManifest(header) && !segment.cutTime.Before(a.manifest.AdvancePoint(a.header).CutTime)
+	isPoint = header.EndsAtCut && a.continuesManifest(header) && !segment.cutTime.Before(a.getManifest().AdvancePoint(a.header).CutTime)
 	if isPoint {
 		header.PointSequence, header.PointTimeMs = header.Sequence, uint64(segment.cutTime.UnixMilli())
 		header.PointReplicaCount = a.client.GetTopology().ReplicaCount
@@ -267,31 +294,35 @@ func (a *archiver) advanceHeader(header *nodev1.SegmentHeader, isPoint bool) []a
 		wakeup.Signal(a.needsRefresh)
 	}
 	isRefreshed := a.manifest != nil && !hasOldShards && !slices.Equal(a.files, a.manifest.Shards)
-	if header.EndsAtCut && (!isPoint || isRefreshed) && !a.isRepairing && isReachedBy(a.files, header) {
+	if header.EndsAtCut && (!isPoint || isRefreshed) && !a.isRepairing && !a.isManifestPending && isReachedBy(a.files, header) {
+		a.isManifestPending = true
 		return slices.Clone(a.files)
 	}
 	return nil
 }
 
-func (a *archiver) createManifest(ctx context.Context, files []archive.ShardFile, cutTime time.Time) error {
-	manifest, followsGap := newManifest(a.client.GetTopology()), a.manifest != nil && !a.continuesManifest(a.header)
-	manifest.Shards, manifest.EndTime, manifest.CutTime, manifest.HasEndMarker = files, time.Now().UTC(), cutTime, true
-	manifest.ArchiveID, manifest.LastSegment, manifest.FollowsGap = a.label.ArchiveID, a.header.Sequence, followsGap
+// createManifest stores the manifest at the end of segment, after confirmSegment.
+func (a *archiver) createManifest(ctx context.Context, confirmSegment func() error, files []archive.ShardFile, segment sealedSegment, followsGap bool,
+) (*archive.Manifest, error) {
+	if err := confirmSegment(); err != nil {
+		return nil, err
+	}
+	manifest := newManifest(a.client.GetTopology())
+	manifest.Shards, manifest.EndTime, manifest.CutTime, manifest.HasEndMarker = files, time.Now().UTC(), segment.cutTime, true
+	manifest.ArchiveID, manifest.LastSegment, manifest.FollowsGap = a.label.ArchiveID, segment.Header.Sequence, followsGap
 	manifest.StartTime = slices.MinFunc(files, func(a, b archive.ShardFile) int { return a.StartTime.Compare(b.StartTime) }).StartTime
-	if err := a.archive.CreateManifest(ctx, manifest, a.manifest); err != nil {
-		return err
-	}
-	if err := a.archive.ConfirmSegments(ctx, manifest, a.header); err != nil {
-		return err
-	}
+	return manifest, a.archive.CreateManifest(ctx, manifest, a.getManifest())
+}
+
+// adoptManifest returns errComplete for a backup.
+func (a *archiver) adoptManifest(manifest *archive.Manifest) error {
 	a.mutex.Lock()
-	a.manifest = manifest
+	a.manifest, a.isManifestPending = manifest, false
 	a.mutex.Unlock()
 	if a.schedule == nil {
 		return errComplete
 	}
-	a.directory.getLogger().Info("a backup is complete", "restore_point", archive.FormatTime(cutTime), "follows_gap", followsGap)
-	a.reportPoint(manifest, a.header)
+	a.directory.getLogger().Info("a backup is complete", "restore_point", archive.FormatTime(manifest.CutTime), "follows_gap", manifest.FollowsGap)
 	wakeup.Signal(a.needsPrune)
 	return nil
 }

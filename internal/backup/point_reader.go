@@ -29,6 +29,10 @@ type pointReader struct {
 
 // verifyPoint also decides who reads.
 func (p *pointReader) verifyPoint(ctx context.Context, addresses []string, onProgress cluster.ProgressFunc) error {
+	// On a node, a long listing would look like a stall.
+	if err := p.archive.CheckPoint(ctx, p.point); err != nil {
+		return err
+	}
 	encoded, err := json.Marshal(p.point)
 	if err != nil {
 		return err

@@ -153,11 +153,12 @@ func (c *Client) callEachNode(ctx context.Context, shardID uint32, call func(add
 			pending = append(pending, listMemberNodes(nodeStatus, shardID)...)
 			err = call(descriptor.ClientAddress)
 			// Only the leader makes progress, or aborts a call.
-			if err == nil || retry.IsPermanent(err) || retry.HasProgress(err) {
+			switch {
+			case err == nil || retry.IsPermanent(err) || retry.HasProgress(err):
 				return err
-			} else if errors.Is(err, snapshot.ErrBusy) {
+			case errors.Is(err, snapshot.ErrBusy):
 				return fmt.Errorf("the leader of shard %d at %s is sending %d other snapshots: %w", shardID, descriptor.ClientAddress, MaxReadsPerNode, err)
-			} else if status.Code(err) == codes.Aborted {
+			case status.Code(err) == codes.Aborted:
 				return errors.New(status.Convert(err).Message())
 			}
 			if slices.ContainsFunc(nodeStatus.Replicas, func(replica *nodev1.ReplicaStatus) bool {

@@ -77,7 +77,7 @@ var archiveMutations = []mutation{
 	},
 	{
 		name:         "archive_times_decrease",
-		replacements: []replacement{{"internal/backup/archiver.go", " && !segment.cutTime.Before(a.manifest.AdvancePoint(a.header).CutTime)", ""}},
+		replacements: []replacement{{"internal/backup/archiver.go", " && !segment.cutTime.Before(a.getManifest().AdvancePoint(a.header).CutTime)", ""}},
 		tests:        []testName{{"internal/testkit/sim", "TestArchive_SelectsPointsByTheirTimeAfterClusterTimeIsSetBack"}},
 	},
 	{

@@ -250,19 +250,23 @@ func TestArchive_ReportsOnlyRestorablePointsUnderRandomStorageFaults(t *testing.
 func TestArchive_HasARecentPointOnSlowStorage(t *testing.T) {
 	runIdleCluster(t, newOptions(), func(s *simulation) {
 		r := s.startStorageFaultRun(1)
+		r.waitForPoint(maxPointAge)
+		r.restartArchiver(backup.ArchiveOptions{BackupInterval: 10 * time.Second}, func() {})
 		defer r.stop()
 		r.waitForPoint(maxPointAge)
 		r.volume.latency.Store(int64(1200 * time.Millisecond))
-		for range 40 {
-			r.writeFor(time.Second)
+		for range 150 {
+			r.writeFor(300 * time.Millisecond)
 			require.LessOrEqual(s.t, time.Since(r.findNewestPoint().CutTime), maxPointAge)
 		}
-		previousCount := 0
-		s.visitPoints(r.directory, func(_ *archive.Manifest, records map[string]string) {
+		r.stop()
+		previousCount, manifestTimes := 0, map[time.Time]bool{}
+		s.visitPoints(r.directory, func(point *archive.Manifest, records map[string]string) {
+			manifestTimes[point.StartTime] = true
 			count, _ := strconv.Atoi(records[string(s.getKey(testedShard, "key"))])
 			require.GreaterOrEqual(s.t, count, previousCount)
 			previousCount = count
 		})
-		r.requireNextPoint()
+		require.Greater(s.t, len(manifestTimes), 1)
 	})
 }

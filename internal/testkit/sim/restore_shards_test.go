@@ -193,11 +193,16 @@ func TestRestore_ByTheNodesFindsEachDamagedObjectBeforeItChangesANode(t *testing
 			path := directory.Path + "/" + name
 			data, err := disk.ReadBytes(directory.FS, path)
 			require.NoError(s.t, err)
-			require.NoError(s.t, disk.ReplaceFile(directory.FS, path, slices.Clone(data[:len(data)-1])))
-			_, err = backup.Restore(s.newAdminContext(), directory, restoreOptions)
-			require.ErrorContains(s.t, err, "damaged or incomplete backup: "+path)
-			require.Equal(s.t, codes.DataLoss, status.Code(err), "the error is of a node")
-			require.Equal(s.t, nodev1.NodeStatus_STATE_EMPTY, s.nodes[0].requireStatus().State)
+			changed := slices.Clone(data)
+			changed[len(data)-1] ^= 1
+			// The command compares the sizes, and the nodes read the content.
+			for expectedCode, damaged := range map[codes.Code][]byte{codes.Unknown: slices.Clone(data[:len(data)-1]), codes.DataLoss: changed} {
+				require.NoError(s.t, disk.ReplaceFile(directory.FS, path, damaged))
+				_, err = backup.Restore(s.newAdminContext(), directory, restoreOptions)
+				require.ErrorContains(s.t, err, "damaged or incomplete backup: "+path)
+				require.Equal(s.t, expectedCode, status.Code(err), name)
+				require.Equal(s.t, nodev1.NodeStatus_STATE_EMPTY, s.nodes[0].requireStatus().State)
+			}
 			require.NoError(s.t, disk.ReplaceFile(directory.FS, path, data))
 		}
 		_, err = backup.Restore(s.newAdminContext(), directory, restoreOptions)
