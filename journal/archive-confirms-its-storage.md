@@ -53,6 +53,7 @@ The audit sees names and sizes, so only `--check` finds changed bytes. A lost ob
 The first audit compared only the names of segments, so a truncated one passed. Each header now has the sum of the sizes before it, and a binary search finds the last segment at which the listing disagrees.
 It also took absence from a listing for a loss, and copied all shards without end where listings lag. It now reads such an object before it counts it as lost.
 A restore ran the check on a node, whose long listing looked like a stall, so the command now runs it.
+A damaged newest manifest stopped all points, and now costs a new backup. `prune` also reads the oldest remaining backup if the newest shares a snapshot with it. Only directories had the nested paths, so such an archive was unreadable once copied to a bucket.
 `--check` listed points from before a step back of the clock, which `--until` cannot select. It omits them. Selecting them would make the present time choose an old state.
 
 ## One directory for all segments

@@ -59,8 +59,8 @@ type Archive struct {
 	store    objectstore.Store
 	location string
 	keys     parsedKeys
-	// hasNestedLog is that of the last label that was read.
-	hasNestedLog atomic.Bool
+	// label is the last one that was read, or nil.
+	label atomic.Pointer[Label]
 }
 
 // Open takes an s3:// URL or a directory of fs. It does no I/O there.
@@ -70,9 +70,8 @@ func Open(fs disk.FS, location string, keys Keys) (*Archive, error) {
 		return nil, err
 	}
 	a := &Archive{location: strings.TrimSuffix(location, "/"), keys: parsed}
-	if a.store, err = objectstore.Open(fs, location); !objectstore.IsURL(location) {
-		a.store = nestedStore{a.store, &a.hasNestedLog}
-	}
+	store, err := objectstore.Open(fs, location)
+	a.store = nestedStore{store, &a.label, !objectstore.IsURL(location)}
 	return a, err
 }
 
@@ -144,7 +143,7 @@ func (a *Archive) ReadLabel(ctx context.Context, clusterID uint64) (*Label, erro
 		err = fmt.Errorf("%s is encrypted to the public keys %.80q, not %.80q: use the same --encrypt-to, or a new destination",
 			a.location, label.Recipients, a.keys.publicKeys)
 	default:
-		a.hasNestedLog.Store(label.HasNestedLog)
+		a.label.Store(label)
 	}
 	return label, retry.MarkPermanent(err)
 }

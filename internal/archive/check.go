@@ -185,11 +185,9 @@ func (a *Archive) CheckNewestManifest(ctx context.Context, manifest *Manifest) e
 	return err
 }
 
-// CheckStoredManifest reads manifest again. It accepts nil.
-func (a *Archive) CheckStoredManifest(ctx context.Context, manifest *Manifest) (err error) {
-	if manifest != nil {
-		_, err = a.ReadManifest(ctx, manifest.name)
-	}
+// CheckStoredManifest reads manifest again.
+func (a *Archive) CheckStoredManifest(ctx context.Context, manifest *Manifest) error {
+	_, err := a.ReadManifest(ctx, manifest.name)
 	return err
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"regexp"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/storage/objectstore"
@@ -111,6 +112,15 @@ func (a *Archive) ReadManifest(ctx context.Context, name string) (*Manifest, err
 	}
 	return manifest, nil
 }
+
+// NewPlaceholder stands in for the damaged manifest with a name, so that a writer can create a successor. It has no snapshot.
+func NewPlaceholder(name string, archiveID uint64, shardCount int) *Manifest {
+	firstSegment := parseSequence(strings.TrimLeft(strings.TrimPrefix(name, firstManifestName), "-"))
+	return &Manifest{name: name, ArchiveID: archiveID, LastSegment: max(firstSegment, 1), Shards: make([]ShardFile, shardCount)}
+}
+
+// IsPlaceholder is false for nil.
+func (m *Manifest) IsPlaceholder() bool { return m != nil && m.Shards[0].ShardID == 0 }
 
 // CheckShards fails unless the manifest has each shard once, with a name that stays within the archive.
 func (m *Manifest) CheckShards() error {

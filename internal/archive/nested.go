@@ -21,52 +21,55 @@ const (
 )
 
 // nestedStore spreads the segments of a directory over subdirectories, because the index of one directory on ext4 is
-// full after four months of them. Callers see only names below segmentPrefix, where the first 99,999 really are.
+// full after four months of them. Callers create and open only names below segmentPrefix, where the first 99,999 really are.
 //
 // Invariant: all writers of an archive use the path that its label selects, so exclusive creation still excludes them.
-// A reader tries both paths, and needs no label.
+// A reader tries both paths, and needs no label. That includes a bucket, to which an archive may have been copied.
 type nestedStore struct {
 	objectstore.Store
-	hasNestedLog *atomic.Bool
+	// label is the last one that was read, or nil.
+	label          *atomic.Pointer[Label]
+	hasDirectories bool
 }
 
-// getNestedName returns "" for an object that has no nested path.
-func getNestedName(name string) string {
-	match := segmentObjectPattern.FindStringSubmatch(name)
-	if match == nil || parseSequence(match[1][:directoryDigitCount]) == 0 {
-		return ""
+// listPaths returns the paths that an object may have. There is one if the label is known.
+func (s nestedStore) listPaths(name string) []string {
+	match, label := segmentObjectPattern.FindStringSubmatch(name), s.label.Load()
+	if match == nil || parseSequence(match[1][:directoryDigitCount]) == 0 || label != nil && !label.HasNestedLog {
+		return []string{name}
 	}
-	return nestedPrefix + match[1][:directoryDigitCount] + "/" + strings.TrimPrefix(name, segmentPrefix)
+	nestedName := nestedPrefix + match[1][:directoryDigitCount] + "/" + path.Base(name)
+	if label != nil {
+		return []string{nestedName}
+	}
+	return []string{name, nestedName}
 }
 
 func (s nestedStore) CreateExclusive(ctx context.Context, name string, data []byte) error {
-	if nestedName := getNestedName(name); nestedName != "" && s.hasNestedLog.Load() {
-		name = nestedName
-	}
-	return s.Store.CreateExclusive(ctx, name, data)
+	return s.Store.CreateExclusive(ctx, s.listPaths(name)[0], data)
 }
 
-func openEitherPath(name string, open func(name string) (io.ReadCloser, error)) (io.ReadCloser, error) {
-	if nestedName := getNestedName(name); nestedName != "" {
-		if reader, err := open(nestedName); !errors.Is(err, os.ErrNotExist) {
-			return reader, err
+func (s nestedStore) openAnyPath(name string, open func(name string) (io.ReadCloser, error)) (reader io.ReadCloser, err error) {
+	for _, name := range s.listPaths(name) {
+		if reader, err = open(name); !errors.Is(err, os.ErrNotExist) {
+			break
 		}
 	}
-	return open(name)
+	return reader, err
 }
 
 func (s nestedStore) Open(ctx context.Context, name string) (io.ReadCloser, error) {
-	return openEitherPath(name, func(name string) (io.ReadCloser, error) { return s.Store.Open(ctx, name) })
+	return s.openAnyPath(name, func(name string) (io.ReadCloser, error) { return s.Store.Open(ctx, name) })
 }
 
 func (s nestedStore) OpenRange(ctx context.Context, name string, offset, size int64) (io.ReadCloser, error) {
-	return openEitherPath(name, func(name string) (io.ReadCloser, error) { return s.Store.OpenRange(ctx, name, offset, size) })
+	return s.openAnyPath(name, func(name string) (io.ReadCloser, error) { return s.Store.OpenRange(ctx, name, offset, size) })
 }
 
-// List reads only the subdirectories that overlap names.
+// List returns the real paths. It reads only the subdirectories that overlap names.
 func (s nestedStore) List(ctx context.Context, prefix string, names objectstore.NameRange) ([]objectstore.Object, error) {
 	objects, err := s.Store.List(ctx, prefix, names)
-	if err != nil || prefix != segmentPrefix {
+	if label := s.label.Load(); err != nil || prefix != segmentPrefix || label != nil && !label.HasNestedLog {
 		return objects, err
 	}
 	directories, err := s.Store.List(ctx, nestedPrefix, objectstore.NameRange{})
@@ -82,21 +85,19 @@ func (s nestedStore) List(ctx context.Context, prefix string, names objectstore.
 		if err != nil {
 			return nil, err
 		}
-		for _, object := range nested {
-			objects = append(objects, objectstore.Object{Name: segmentPrefix + path.Base(object.Name), SizeBytes: object.SizeBytes})
-		}
+		objects = append(objects, nested...)
 	}
 	return objects, err
 }
 
 // Remove also deletes a subdirectory that it has emptied. The newest segment always stays, and so does the writer's directory.
 func (s nestedStore) Remove(ctx context.Context, name string) (bool, error) {
-	if nestedName := getNestedName(name); nestedName != "" {
+	keepsVersion, err := s.Store.Remove(ctx, name)
+	if s.hasDirectories && strings.HasPrefix(name, nestedPrefix) {
 		// The sync of the subdirectory fails if a concurrent call has deleted it.
-		if _, err := s.Store.Remove(ctx, nestedName); err != nil && !errors.Is(err, os.ErrNotExist) {
-			return false, err
+		if _, _ = s.Store.Remove(ctx, path.Dir(name)); errors.Is(err, os.ErrNotExist) {
+			err = nil
 		}
-		_, _ = s.Store.Remove(ctx, path.Dir(nestedName))
 	}
-	return s.Store.Remove(ctx, name)
+	return keepsVersion, err
 }

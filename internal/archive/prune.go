@@ -70,9 +70,10 @@ func (a *Archive) Prune(ctx context.Context, keepTime time.Time) (result PruneRe
 	return result, err
 }
 
-// checkRemainingBackups checks the oldest. It also reads all its bytes if no other one remains.
+// checkRemainingBackups checks the oldest. It also reads all its bytes, unless the newest has another snapshot of each shard.
 func (a *Archive) checkRemainingBackups(ctx context.Context, manifests []*Manifest) error {
-	if err := a.CheckPoint(ctx, manifests[0]); err != nil || len(manifests) > 1 {
+	isOnlyCopy := func(file ShardFile) bool { return slices.Contains(manifests[len(manifests)-1].Shards, file) }
+	if err := a.CheckPoint(ctx, manifests[0]); err != nil || !slices.ContainsFunc(manifests[0].Shards, isOnlyCopy) {
 		return err
 	}
 	return a.VerifyPart(ctx, manifests[0], 0, 1, func(uint32) {})

@@ -141,12 +141,16 @@ func TestPrune_DeletesNothingIfTheOldestRemainingBackupIsDamaged(t *testing.T) {
 				require.NoError(t, opened.VerifyPart(ctx, first, 0, 1, func(uint32) {}))
 			}
 			requireRefusal()
-			if require.NoError(t, opened.CreateManifest(ctx, third, second)); !test.isOnlyInContent {
+			// After a gap of other shards, a manifest has the snapshot of its predecessor.
+			sharing := newManifest(9, second.Shards[0])
+			require.NoError(t, opened.CreateManifest(ctx, sharing, second))
+			requireRefusal()
+			if require.NoError(t, opened.CreateManifest(ctx, third, sharing)); !test.isOnlyInContent {
 				requireRefusal()
 			}
 			result, err := opened.Prune(ctx, third.CutTime)
 			require.NoError(t, err)
-			require.Equal(t, 2, result.BackupCount)
+			require.Equal(t, 3, result.BackupCount)
 			require.NoError(t, opened.VerifyPart(ctx, third, 0, 1, func(uint32) {}))
 		})
 	}

@@ -33,8 +33,8 @@ const (
 	prefetchCount = 8
 )
 
-// segmentObjectPattern also matches a temporary file.
-var segmentObjectPattern = regexp.MustCompile(`^` + segmentPrefix + `(\d{12})`)
+// segmentObjectPattern also matches a temporary file, and the path in a nestedStore.
+var segmentObjectPattern = regexp.MustCompile(`^(?:` + segmentPrefix + `|` + nestedPrefix + `\d+/)(\d{12})`)
 
 func getSegmentName(sequence uint64) string { return segmentPrefix + formatSequence(sequence) }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -89,7 +90,7 @@ func (a *archiver) loadState(ctx context.Context, openLabel func(ctx context.Con
 	var end archive.LogEnd
 	if len(names) == 0 {
 		end.LastSegment, err = a.archive.FindLastSegment(ctx, 0)
-	} else if a.manifest, err = a.archive.ReadManifest(ctx, names[len(names)-1]); err == nil {
+	} else if err = a.loadManifest(ctx, names[len(names)-1]); err == nil {
 		copy(a.files, a.manifest.Shards)
 		end, err = a.archive.FindLogEnd(ctx, a.manifest)
 	}
@@ -104,6 +105,16 @@ func (a *archiver) loadState(ctx context.Context, openLabel func(ctx context.Con
 	}
 	if end.Damage != nil {
 		a.directory.getLogger().Error("the archive may have lost its last restore points, and continues after the remaining ones", "error", end.Damage.Error())
+	}
+	return err
+}
+
+// loadManifest continues after a damaged manifest with a new backup.
+func (a *archiver) loadManifest(ctx context.Context, name string) (err error) {
+	if a.manifest, err = a.archive.ReadManifest(ctx, name); errors.Is(err, archive.ErrDamaged) && !errors.Is(err, os.ErrNotExist) {
+		a.directory.getLogger().Error("the newest manifest is damaged, so all shards are copied again; delete it afterwards", "error", err.Error())
+		a.manifest, err = archive.NewPlaceholder(name, a.label.ArchiveID, len(a.files)), nil
+		a.damagedManifest = a.manifest
 	}
 	return err
 }

@@ -33,7 +33,8 @@ func (a *archiver) auditObjects(ctx context.Context) error {
 	a.mutex.Unlock()
 	extent, manifest := a.getLogExtent()
 	namedCount := 0
-	if manifest != nil {
+	isStored := manifest != nil && !manifest.IsPlaceholder()
+	if isStored {
 		files, namedCount = slices.Concat(manifest.Shards, files), len(manifest.Shards)
 	}
 	damage, err := a.archive.FindDamage(ctx, extent, files)
@@ -42,7 +43,9 @@ func (a *archiver) auditObjects(ctx context.Context) error {
 		_, err = a.archive.ReadLabel(ctx, a.label.ClusterID)
 		err = cmp.Or(err, a.archive.CheckNewestManifest(ctx, manifest))
 	}
-	err = cmp.Or(err, a.archive.CheckStoredManifest(ctx, manifest))
+	if err == nil && isStored {
+		err = a.archive.CheckStoredManifest(ctx, manifest)
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	if a.manifest != manifest {

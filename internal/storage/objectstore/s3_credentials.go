@@ -1,12 +1,15 @@
 package objectstore
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"net/http"
 	"os"
+	"os/exec"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7/pkg/credentials"
@@ -76,22 +79,29 @@ func (r *roleCredentials) getValue(client *http.Client) (credentials.Value, erro
 
 // signingProvider fails where the library's chain of providers would send an unsigned request.
 type signingProvider struct {
-	static []*credentials.Credentials
-	client *http.Client
+	environment, profile *credentials.Credentials
+	client               *http.Client
+	// hasProfile is set once the profile has supplied credentials. Its credential_process may fail now and then.
+	hasProfile *atomic.Bool
 }
 
 func newCredentials(transport http.RoundTripper) *credentials.Credentials {
 	return credentials.New(signingProvider{
-		static: []*credentials.Credentials{credentials.NewEnvAWS(), credentials.NewFileAWSCredentials("", "")},
+		environment: credentials.NewEnvAWS(), profile: credentials.NewFileAWSCredentials("", ""), hasProfile: &atomic.Bool{},
 		client: &http.Client{Transport: transport, Timeout: roleRequestTimeout},
 	})
 }
 
 func (p signingProvider) RetrieveWithCredContext(credentialContext *credentials.CredContext) (credentials.Value, error) {
-	for _, source := range p.static {
-		if value, err := source.GetWithContext(credentialContext); err == nil && value.AccessKeyID != "" && value.SecretAccessKey != "" {
-			return value, nil
-		}
+	isComplete := func(value credentials.Value) bool { return value.AccessKeyID != "" && value.SecretAccessKey != "" }
+	if value, _ := p.environment.GetWithContext(credentialContext); isComplete(value) {
+		return value, nil
+	}
+	if value, err := p.profile.GetWithContext(credentialContext); isComplete(value) {
+		p.hasProfile.Store(true)
+		return value, nil
+	} else if _, hasFailed := errors.AsType[*exec.ExitError](err); hasFailed || p.hasProfile.Load() {
+		return value, fmt.Errorf("get the credentials of the profile: %w", cmp.Or(err, errors.New("it has no keys")))
 	}
 	return processRole.getValue(p.client)
 }

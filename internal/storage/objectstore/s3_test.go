@@ -129,6 +129,20 @@ func TestBucket_EndsARequestThatHangsAndNamesTheStorage(t *testing.T) {
 	require.ErrorContains(t, err, "has sent and accepted no byte")
 }
 
+func TestBucket_RepeatsACredentialProcessThatFails(t *testing.T) {
+	store := openMockBucket(t, func(_ http.ResponseWriter, request *http.Request) {
+		assert.Contains(t, request.Header.Get("Authorization"), "Credential=process/")
+	})
+	directory := t.TempDir()
+	script := `mkdir "$0.ran" && exit 1; echo '{"Version": 1, "AccessKeyId": "process", "SecretAccessKey": "secret"}'`
+	require.NoError(t, os.WriteFile(directory+"/script", []byte(script), 0o600))
+	require.NoError(t, os.WriteFile(directory+"/credentials", []byte("[test]\ncredential_process = sh "+directory+"/script\n"), 0o600))
+	for name, value := range map[string]string{"AWS_ACCESS_KEY_ID": "", "AWS_SHARED_CREDENTIALS_FILE": directory + "/credentials", "AWS_PROFILE": "test"} {
+		t.Setenv(name, value)
+	}
+	require.NoError(t, store.Replace(t.Context(), "name", nil))
+}
+
 func TestBucket_KeepsValidCredentialsOfARoleAndSendsNoUnsignedRequest(t *testing.T) {
 	objectstore.ForgetRole()
 	var isFailing atomic.Bool

@@ -41,6 +41,8 @@ func (t *stallTransport) recordWait(wait time.Duration) time.Duration {
 type stallTimer struct {
 	transport *stallTransport
 	cancel    context.CancelCauseFunc
+	// isSlow gives the request maxStallTimeout, and keeps its waits from raising the timeout of others.
+	isSlow bool
 
 	mutex     sync.Mutex
 	timer     *time.Timer
@@ -55,7 +57,10 @@ func (s *stallTimer) setWaiting(isWaiting bool) {
 	if s.timer != nil && s.timer.Stop() {
 		wait = time.Since(s.startTime)
 	}
-	timeout := s.transport.recordWait(wait)
+	timeout := maxStallTimeout
+	if !s.isSlow {
+		timeout = s.transport.recordWait(wait)
+	}
 	if isWaiting {
 		s.startTime, s.timer = time.Now(), time.AfterFunc(timeout, func() {
 			s.transport.recordWait(timeout)
@@ -102,7 +107,8 @@ func withResponseObserver(ctx context.Context, observe func(*http.Response)) con
 
 func (t *stallTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	ctx, cancel := context.WithCancelCause(request.Context())
-	timer := &stallTimer{transport: t, cancel: cancel}
+	// The server joins the parts of an upload before it answers.
+	timer := &stallTimer{transport: t, cancel: cancel, isSlow: request.Method == http.MethodPost && request.URL.Query().Has("uploadId")}
 	if request = request.WithContext(ctx); request.Body != nil && request.Body != http.NoBody {
 		request.Body = requestBody{request.Body, timer}
 	}

@@ -192,6 +192,16 @@ var storageFaults = []struct {
 		require.NoError(r.t, err)
 		require.NoError(r.t, r.directory.FS.Truncate(name, pickOne(r.random, 0, info.Size()-1)))
 	}},
+	{"manifest_emptied", true, func(r *storageFaultRun) {
+		opened, err := r.directory.Open()
+		require.NoError(r.t, err)
+		names, err := opened.ListManifests(r.ctx)
+		require.NoError(r.t, err)
+		require.NoError(r.t, r.directory.FS.Truncate(path.Join(r.directory.Path, names[len(names)-1]), 0))
+		r.writeFor(5 * time.Second)
+		r.requireNextPoint()
+		r.removeObject(names[len(names)-1])
+	}},
 	{"snapshot_lost", true, func(r *storageFaultRun) { r.removeObject(pickOne(r.random, r.findNewestPoint().Shards...).Name) }},
 	{"snapshot_of_lost_log", true, func(r *storageFaultRun) {
 		// It is the one that an interrupted backup leaves, if the log after it is lost and written again with more entries.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/dorellpay/onelog/internal/archive"
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/backup/bulk"
+	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/snapshot"
@@ -206,6 +208,34 @@ func TestRestore_ByTheNodesFindsEachDamagedObjectBeforeItChangesANode(t *testing
 			require.NoError(s.t, disk.ReplaceFile(directory.FS, path, data))
 		}
 		_, err = backup.Restore(s.newAdminContext(), directory, restoreOptions)
+		require.NoError(s.t, err)
+		s.waitUntilHealthy()
+		s.startWorkload()
+	})
+}
+
+// slowListingFS takes a minute to list the segments.
+type slowListingFS struct{ disk.FS }
+
+func (fs slowListingFS) List(directory string) ([]string, error) {
+	if strings.Contains(directory, "/log") {
+		time.Sleep(time.Minute)
+	}
+	return fs.FS.List(directory)
+}
+
+func TestRestore_ByTheNodesOutlastsAListingThatExceedsTheTimeout(t *testing.T) {
+	t.Parallel()
+	options := newOptions()
+	directory := options.shareArchive()
+	options.backupFS = slowListingFS{directory.FS}
+	runBubble(t, options, func(s *simulation) {
+		_, err := backup.Create(s.ctx, clustertest.StartSimulatedNode(s.t, options.shardCount).Admin, directory, nil)
+		require.NoError(s.t, err)
+		s.startNodes()
+		directory.FS = options.backupFS
+		ctx := cluster.WithRetryPolicy(s.ctx, cluster.RetryPolicy{Timeout: 10 * time.Second})
+		_, err = backup.Restore(ctx, directory, backup.RestoreOptions{Cluster: s.newInitOptions(s.adminDialer.Dial)})
 		require.NoError(s.t, err)
 		s.waitUntilHealthy()
 		s.startWorkload()
