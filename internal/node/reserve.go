@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
@@ -47,12 +48,19 @@ func (r *spaceReport) describeProblem() string {
 // spaceSample is the input of a spaceReport.
 type spaceSample struct {
 	freeBytes int64
+	diskBytes uint64
 	// The accepted writes need a flush, and the log may need a further segment.
 	memtableBytes, segmentSize int64
 	// workspace is the largest shard, whose snapshot is staged beside its tables, and baseBytes is the part of the reserve for all else.
 	workspace, baseBytes int64
 	// droppableBytes is what the log can free after flushes.
 	droppableBytes int64
+}
+
+func newSpaceSample(usage vfs.DiskUsage, segmentSize int64) spaceSample {
+	return spaceSample{
+		freeBytes: int64(usage.AvailBytes), diskBytes: usage.TotalBytes, segmentSize: segmentSize, baseBytes: logstore.GetFreeSpaceTarget(usage.TotalBytes) * 5 / 8,
+	}
 }
 
 func (s *spaceSample) getReserve() int64 {
@@ -72,7 +80,7 @@ func (s *spaceSample) buildReport(previous transport.Flags) *spaceReport {
 		}
 		return s.baseBytes / 8
 	}
-	report := &spaceReport{freeBytes: s.freeBytes, reserveBytes: s.getReserve() + getHysteresis(transport.FlagLowOnSpace)}
+	report := &spaceReport{freeBytes: s.freeBytes, diskBytes: s.diskBytes, reserveBytes: s.getReserve() + getHysteresis(transport.FlagLowOnSpace)}
 	if s.freeBytes < s.getReserve()-s.baseBytes/2+getHysteresis(transport.FlagOutOfSpace) {
 		report.flags = transport.FlagOutOfSpace
 	} else {
@@ -83,6 +91,17 @@ func (s *spaceSample) buildReport(previous transport.Flags) *spaceReport {
 		report.flags |= transport.FlagLowOnSpace
 	}
 	return report
+}
+
+// selectFullerVolume returns the report with the smaller share of its disk above the reserve, with the flags of both.
+func selectFullerVolume(tables, log *spaceReport) *spaceReport {
+	getSpareShare := func(r *spaceReport) float64 { return float64(r.freeBytes-r.reserveBytes) / float64(r.diskBytes) }
+	fuller := *tables
+	if getSpareShare(log) < getSpareShare(tables) {
+		fuller = *log
+	}
+	fuller.flags = tables.flags | log.flags
+	return &fuller
 }
 
 // spaceMonitor measures the free space on its own goroutine, because that can block.
@@ -140,8 +159,16 @@ func (s *store) measureSpace(previous *spaceReport) (*spaceReport, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The log may be a volume of its own. Otherwise its sample decides nothing, because its reserve is a part of the other's.
+	logUsage, err := s.config.FS.GetDiskUsage(s.node.directory.JoinPath(datadir.LogName))
+	if err != nil {
+		return nil, err
+	}
 	logTarget := logstore.GetFreeSpaceTarget(usage.TotalBytes)
-	sample := spaceSample{freeBytes: int64(usage.AvailBytes), segmentSize: s.log.GetSegmentSize(), baseBytes: logTarget * 5 / 8}
+	sample, logSample := newSpaceSample(usage, s.log.GetSegmentSize()), newSpaceSample(logUsage, s.log.GetSegmentSize())
+	if logSample.freeBytes < 2*logSample.getReserve() {
+		logSample.droppableBytes = s.log.GetDroppableSize()
+	}
 	for _, w := range s.workers {
 		sample.memtableBytes += w.memtableBytes.Load()
 	}
@@ -151,10 +178,9 @@ func (s *store) measureSpace(previous *spaceReport) (*spaceReport, error) {
 		sample.workspace, sample.droppableBytes = size, s.log.GetDroppableSize()
 	}
 	logMargin += sample.workspace
-	s.log.SetFreeSpaceMargin(logMargin, sample.freeBytes < logTarget+logMargin)
-	s.log.LimitAppends(sample.getAppendLimit())
-	next := sample.buildReport(previous.flags)
-	next.diskBytes = usage.TotalBytes
+	s.log.SetFreeSpaceMargin(logMargin, logSample.freeBytes < logstore.GetFreeSpaceTarget(logUsage.TotalBytes)+logMargin)
+	s.log.LimitAppends(min(sample.getAppendLimit(), logSample.getAppendLimit()))
+	next := selectFullerVolume(sample.buildReport(previous.flags), logSample.buildReport(previous.flags))
 	s.engine.SetShortOfSpace(next.isLow() || s.log.LacksSpace())
 	s.engine.SetOutOfSpace(next.flags&transport.FlagOutOfSpace != 0)
 	return next, nil

@@ -6,9 +6,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/node/datadir"
+	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -183,4 +185,28 @@ func TestRebuild_ErasesTheSubdirectoriesOfTheNodesOwnStores(t *testing.T) {
 		machine.startProcess()
 		machine.waitUntilRebuilt(thirdStoreID)
 	})
+}
+
+func TestFullVolume_OfEitherSubdirectoryIsReportedAndRefusesWrites(t *testing.T) {
+	for _, name := range []string{datadir.LogName, datadir.TablesName} {
+		t.Run(name, func(t *testing.T) {
+			runIdleCluster(t, newOptions(), func(s *simulation) {
+				const volumeSize = 64 << 20
+				setFreeBytes := func(freeBytes uint64) {
+					for _, machine := range s.nodes {
+						machine.getDisk().SetVolumeUsages(map[string]vfs.DiskUsage{dataDirectory + "/" + name: {TotalBytes: volumeSize, AvailBytes: freeBytes}})
+					}
+					time.Sleep(2 * time.Second)
+					require.Equal(s.t, freeBytes, s.nodes[0].requireStatus().FreeBytes)
+				}
+				s.createWorkload()
+				put := newPut(s.getKey(testedShard, "key"), "value")
+				setFreeBytes(volumeSize / 20)
+				require.False(s.t, s.requireClusterStatus().Healthy)
+				require.Equal(s.t, request.ReasonDiskFull, s.sendThroughClient(put, time.Second).Error.GetReason())
+				setFreeBytes(volumeSize / 2)
+				s.applyRequest(put)
+			})
+		})
+	}
 }

@@ -15,6 +15,8 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
@@ -58,6 +60,8 @@ type Disk struct {
 	capacity   int64
 	usedBytes  int64
 	tornPaths  []string
+	// volumeUsages is indexed by the path of a directory.
+	volumeUsages map[string]vfs.DiskUsage
 
 	cachesFailedSyncs, keepsOverwrittenSectors bool
 }
@@ -97,6 +101,13 @@ func (d *Disk) SetCapacity(capacityBytes int64) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.capacity = capacityBytes
+}
+
+// SetVolumeUsages replaces the result of GetDiskUsage for directories, by path, as if each were a volume. It limits no write.
+func (d *Disk) SetVolumeUsages(usages map[string]vfs.DiskUsage) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.volumeUsages = usages
 }
 
 // GetUsedBytes returns the total size of all files.

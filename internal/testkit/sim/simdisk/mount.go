@@ -241,6 +241,9 @@ func (m *mount) GetDiskUsage(name string) (usage vfs.DiskUsage, err error) {
 	err = m.readInode(KindStat, name, func(*inode) error {
 		d := m.disk
 		usage = vfs.DiskUsage{AvailBytes: uint64(d.getAvailableBytes()), TotalBytes: uint64(d.capacity), UsedBytes: uint64(d.usedBytes)}
+		if volume, isSet := d.volumeUsages[name]; isSet {
+			usage = volume
+		}
 		return nil
 	})
 	return usage, err
