@@ -23,6 +23,8 @@ A shard is purged once its tables are rewritten and no moved file lists it. The 
 | Move all unflushed entries at once, without the 2 s | With an interval below the log's cycle, each round would copy most of the replay budget |
 | A timeout for each step of the round | Each stuck shard would still add its timeout to the bound of the others |
 
+**What failed.** The first version rewrote the tables of a replica that was not loaded, and so lacked the erasure, and counted that as its purge. The wait for the log had hidden that before.
+
 **Cost.** A shard that cannot flush gets its unflushed entries copied once per segment, and again when another shard leaves that file. The end of a purge is recorded at the next poll, at most a minute later.
 The file `purge` has one more field, which an earlier release ignores.
 

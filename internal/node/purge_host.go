@@ -85,6 +85,8 @@ func (h purgeHost) flushShard(ctx context.Context, shard uint32) (flushedTime ui
 		isFlushed, err := callWorker(ctx, w, func() (bool, error) {
 			hosted := w.shards[shard]
 			switch {
+			case w.unloaded[shard] != nil:
+				return false, errors.New("the replica is not loaded, so it cannot flush")
 			case hosted == nil:
 				deadline = math.MaxUint64
 				return true, nil

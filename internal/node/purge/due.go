@@ -13,7 +13,7 @@ import (
 // minOverdueTime covers the copies of a cluster with a short interval.
 const minOverdueTime = time.Minute
 
-// task is one call of PurgeLog or PurgeShard. A failed one is repeated for the next round.
+// task is one call of PurgeLog or PurgeShard. A failed one is repeated when the next round ends, or at once if that does not cover it.
 type task struct {
 	due  dueShard
 	done chan struct{}
@@ -32,8 +32,8 @@ func (t *task) isDone() bool {
 }
 
 // needsSuccessor takes a nil task too.
-func (t *task) needsSuccessor(due dueShard) bool {
-	return t == nil || t.isDone() && t.due.LogSequence != due.LogSequence
+func (t *task) needsSuccessor(due dueShard, awaitsRound bool) bool {
+	return t == nil || t.isDone() && (t.due.LogSequence != due.LogSequence || t.err != nil && !awaitsRound)
 }
 
 func (p *Purger) startTask(due dueShard, work func() (flushedTime uint64, err error)) *task {
@@ -50,11 +50,12 @@ func (p *Purger) startTasks(ctx context.Context) {
 	var latest dueShard
 	for _, shard := range slices.Sorted(maps.Keys(p.progress.Due)) {
 		due := p.progress.Due[shard]
-		if latest.LogSequence = max(latest.LogSequence, due.LogSequence); p.shardTasks[shard].needsSuccessor(due) {
+		_, isPending := p.progress.Pending[shard]
+		if latest.LogSequence = max(latest.LogSequence, due.LogSequence); p.shardTasks[shard].needsSuccessor(due, isPending) {
 			p.shardTasks[shard] = p.startTask(due, func() (uint64, error) { return p.Host.PurgeShard(ctx, shard) })
 		}
 	}
-	if len(p.progress.Due) > 0 && (p.logTask.needsSuccessor(latest) || p.logTask.isDone() && p.logTask.err != nil) {
+	if len(p.progress.Due) > 0 && p.logTask.needsSuccessor(latest, false) {
 		p.logTask = p.startTask(latest, func() (uint64, error) { return 0, p.Host.PurgeLog(ctx, latest.LogSequence) })
 	}
 }

@@ -105,7 +105,7 @@ func TestRemove_TruncatesInStepsOnlyATableWithoutAnotherLink(t *testing.T) {
 			var usedSizes []int64
 			linkIfDue := func() {
 				if len(usedSizes) == test.linkStep {
-					require.NoError(t, fs.FS.Link(path, "/data/link"))
+					require.NoError(t, fs.Link(path, "/data/link"))
 				}
 			}
 			fs.pauseRemoval = func(time.Time) {

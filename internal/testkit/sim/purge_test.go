@@ -146,3 +146,26 @@ func TestPurge_WaitsForNoShardThatCannotFlushAndReportsIt(t *testing.T) {
 		require.Empty(s.t, s.findPurgeProblem())
 	})
 }
+
+// The tables of such a replica are intact, but lack the erasure that its log has.
+func TestPurge_DoesNotCoverAReplicaThatIsNotLoaded(t *testing.T) {
+	const interval = 20 * time.Second
+	options := newDamageOptions()
+	options.purgeInterval = interval
+	runScenario(t, options, func(s *simulation, _ *simNode, followers []*simNode) {
+		target, erased := followers[0], s.putRecord(testedShard, 0)
+		s.waitUntilFlushed(testedShard)
+		s.stopWorkload()
+		target.heldShard.Store(int64(testedShard))
+		s.applyRequest(newRequest(&onelogv1.Operation{Type: request.Erase, Key: erased.key}))
+		damaged := s.putRecord(testedShard, 1)
+		// The round seals the segment.
+		time.Sleep(interval / 2)
+		target.crashProcess(simdisk.PowerLoss)
+		target.flipBitInValue(isLogFile, damaged.value)
+		s.isolateNodes(target)
+		target.startProcess()
+		time.Sleep(interval)
+		require.Contains(s.t, target.requireStatus().PurgeProblem, "not loaded")
+	})
+}
