@@ -3,6 +3,7 @@ package engine
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -92,7 +93,7 @@ func (e *Engine) extendDeadRange(dead *pebble.KeyRange, shardTime *shardtime.Tim
 		return nil
 	}
 	if key := findBound(iterator.SeekLT(dead.Start), iterator.Prev); key != nil {
-		lower = append(key, 0)
+		lower = slices.Concat(key, []byte{0})
 	}
 	if key := findBound(iterator.SeekGE(dead.End), iterator.Next); key != nil {
 		upper = key

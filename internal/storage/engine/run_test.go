@@ -364,14 +364,15 @@ func TestDamagedRun_FailsOnlyItsOwnLookupsAndIsAGapOfTheRepair(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, page.Entries, len(f.model.records))
 		for _, entry := range page.Entries {
-			if entry.MayBeOutdated && keyspace.GetKind(entry.Key) == keyspace.KindData {
+			switch {
+			case entry.MayBeOutdated && keyspace.GetKind(entry.Key) == keyspace.KindData:
 				_, isStub := decodeStub(entry.Record)
 				require.True(t, isStub, "key %q has an unreadable value, expected its stub", entry.Key)
-			} else if entry.MayBeOutdated {
+			case entry.MayBeOutdated:
 				require.True(t, slices.ContainsFunc(page.Gaps, func(gap *nodev1.RepairPage_Gap) bool {
 					return keyRange{gap.FirstKey, gap.LastKey}.containsKey(entry.Key) && gap.FirstIndex == 2 && gap.LastIndex == 2
 				}), "key %q is in none of the gaps %v", entry.Key, page.Gaps)
-			} else {
+			default:
 				require.NotContains(t, failedKeys, string(entry.Key))
 				require.Equal(t, f.model.records[string(entry.Key)], string(entry.Record))
 			}
