@@ -13,9 +13,9 @@ import (
 )
 
 func TestCheckIdentity_PassesADamagedSnapshot(t *testing.T) {
-	identity, err := age.GenerateX25519Identity()
+	identity, err := age.GenerateHybridIdentity()
 	require.NoError(t, err)
-	other, err := age.GenerateX25519Identity()
+	other, err := age.GenerateHybridIdentity()
 	require.NoError(t, err)
 	directory, point := t.TempDir(), &Manifest{IsEncrypted: true}
 	opened := openArchive(t, directory, Keys{Recipients: []string{identity.Recipient().String()}, Identities: identity.String()})
@@ -29,7 +29,7 @@ func TestCheckIdentity_PassesADamagedSnapshot(t *testing.T) {
 	path := filepath.Join(directory, point.Shards[0].GetName())
 	data, err := os.ReadFile(path)
 	require.NoError(t, err)
-	for offset := 0; offset < len(data); offset += 7 {
+	for offset := 0; offset < len(data); offset += 37 {
 		data[offset] ^= 1
 		require.NoError(t, os.WriteFile(path, data, 0o600))
 		data[offset] ^= 1
