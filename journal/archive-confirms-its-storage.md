@@ -66,6 +66,7 @@ So the label selects the paths, and has format version 6, which that writer refu
 
 In a versioned bucket `prune` only adds delete markers. It now says so, and the manual requires the lifecycle rule that it used to forbid. Deleting the versions would defeat the
 reason for versioning, which is that the archive's credentials cannot destroy data. A resumed backup keeps the snapshots of its first run, so `erasure.md` names that start as the bound.
+`TestPrune_CountsTheObjectsThatOnlyHaveADeleteMarker` and `TestBackup_HasAnErasedValueOnlyIfItStartedBeforeTheErasure` assert both.
 
 ## Tests
 

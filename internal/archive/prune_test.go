@@ -67,6 +67,24 @@ func TestPrune_KeepsEverySnapshotThatAFurtherManifestCanName(t *testing.T) {
 	require.NoError(t, opened.CreateManifest(ctx, newManifest(16, next), second))
 }
 
+// versionedStore reports a delete marker for each removal.
+type versionedStore struct{ objectstore.Store }
+
+func (s versionedStore) Remove(ctx context.Context, name string) (bool, error) {
+	_, err := s.Store.Remove(ctx, name)
+	return true, err
+}
+
+func TestPrune_CountsTheObjectsThatOnlyHaveADeleteMarker(t *testing.T) {
+	ctx, opened := t.Context(), newTestArchive(t, 5)
+	first, second := newManifest(2, opened.createSnapshot(2)), newManifest(5, opened.createSnapshot(4))
+	require.NoError(t, errors.Join(opened.CreateManifest(ctx, first, nil), opened.CreateManifest(ctx, second, first)))
+	opened.store = versionedStore{opened.store}
+	result, err := opened.Prune(ctx, time.Now())
+	require.NoError(t, err)
+	require.Equal(t, []int{1, 4, 5}, []int{result.BackupCount, result.ObjectCount, result.DeleteMarkerCount})
+}
+
 // laggingStore lists no object.
 type laggingStore struct{ objectstore.Store }
 
