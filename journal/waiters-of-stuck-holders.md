@@ -25,6 +25,9 @@ positions: a request still runs only while no claim conflicts.
 | The holder is older than 250 ms | On a slow but healthy cluster every holder gets that old, and a read of a busy key would never keep its position |
 | A query has failed (chosen) | It takes up to 1.25 s, during which waiters still delay others. An attempt that waits for a third shard is not stuck, but ends within its own timeout |
 
+A second independent check showed that a read of several shards still waited with the locks of its other parts, and blocked all payments to their keys. So a read also waits before its attempt,
+a part that meets a stuck holder is refused at once, and the home asks silent shards first.
+
 A scan now takes its slot together with its view. The shard's limit of requests bounds the waiting ones.
 
 ## Cost

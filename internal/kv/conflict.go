@@ -116,11 +116,8 @@ func (e *Evaluator) reserveBusyKey(task *Task, now uint64, scratch *Scratch) boo
 		return true
 	}
 	task.listClaims(scratch)
-	for index := range scratch.claims {
-		// The votes would hold keys of other shards during this wait, and a reservation would hold this one.
-		if claim := &scratch.claims[index]; e.locks.MeetsStuckHolder(claim) {
-			return e.locks.Admit(claim, e.blockTask(task, now))
-		}
+	if e.awaitStuckHolder(task, scratch.claims, now) {
+		return false
 	}
 	for index := range scratch.claims {
 		if claim := &scratch.claims[index]; e.locks.NeedsReservation(claim) {
@@ -129,6 +126,31 @@ func (e *Evaluator) reserveBusyKey(task *Task, now uint64, scratch *Scratch) boo
 		}
 	}
 	return true
+}
+
+// awaitStuckHolder takes a transaction without votes, and reports whether it has queued it for a stuck holder.
+// The votes would hold keys of other shards during that wait, and a reservation would hold this one.
+func (e *Evaluator) awaitStuckHolder(task *Task, claims []lock.Claim, now uint64) bool {
+	for index := range claims {
+		if e.locks.MeetsStuckHolder(&claims[index]) {
+			return !e.locks.Admit(&claims[index], e.blockTask(task, now))
+		}
+	}
+	return false
+}
+
+// MayBeginRead takes a read of several shards without votes. Unless it returns true, the task needs a lock.
+func (e *Evaluator) MayBeginRead(task *Task, now uint64, scratch *Scratch) bool {
+	if task.LeaveQueues(); e.locks.IsEmpty() {
+		return true
+	}
+	scratch.claims = scratch.claims[:0]
+	for index, operation := range task.Request.Operations {
+		if !task.lookups[index].isRemote {
+			scratch.claims = append(scratch.claims, lock.Claim{Key: operation.Key, Mode: lock.Shared})
+		}
+	}
+	return !e.awaitStuckHolder(task, scratch.claims, now)
 }
 
 // listClaims fills scratch.claims with one claim per key of this shard, in the order of the operations,

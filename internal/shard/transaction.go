@@ -47,6 +47,8 @@ func (s transactionHost) ReserveVotes(t *txn.Transaction, size int) *onelogv1.Re
 	return nil
 }
 
+func (s transactionHost) IsShardSilent(shard uint32) bool { return s.host.IsShardSilent(shard) }
+
 func (s transactionHost) CountAbort() { s.host.CountAbort() }
 
 // beginTransactions follows the creation of the term's evaluator.
@@ -94,6 +96,11 @@ func (s *Shard) suspendTask(task *Task) {
 	case kv.NeedsVotes:
 		s.beginAttempt(task)
 	case kv.NeedsLock:
+		if task.Request.Step != nil && task.GetWaiter().HasMetStuckHolder() {
+			// The wait would keep the locks of the transaction's other parts.
+			s.refuseLockedTask(task)
+			return
+		}
 		task.fetchCount, task.GetWaiter().Owner = 0, task
 		task.GetWaiter().Park()
 		if t := task.Transaction; t != nil && t.HasVotes() {
@@ -103,6 +110,10 @@ func (s *Shard) suspendTask(task *Task) {
 			task.addWaitTicks(longWaitTicks)
 		}
 	}
+}
+
+func (s *Shard) refuseLockedTask(task *Task) {
+	s.refuseTask(task, request.ReasonKeyLocked, "an undecided transaction holds a key of the request in shard %d: see onelog status")
 }
 
 func (s *Shard) beginAttempt(task *Task) {
@@ -165,7 +176,11 @@ func (s *Shard) startRead(task *Task) {
 	task.term = s.GetTerm()
 	switch {
 	case task.Transaction != nil && !task.Transaction.HasVotes():
-		s.beginAttempt(task)
+		if l.evaluator.MayBeginRead(&task.Task, s.getTime(), &s.scratch.Evaluation) {
+			s.beginAttempt(task)
+		} else {
+			s.suspendTask(task)
+		}
 	case step == nil || step.Type == request.Lock:
 		s.runLocalRead(task)
 	case step.Type == request.Unlock:
@@ -241,7 +256,7 @@ func (s *Shard) tickTransactions() (isBusy bool) {
 		if task := waiter.Owner.(*Task); task.hasCallerLeft(now) {
 			s.dropTask(task)
 		} else {
-			s.refuseTask(task, request.ReasonKeyLocked, "an undecided transaction holds a key of the request in shard %d: see onelog status")
+			s.refuseLockedTask(task)
 		}
 		isBusy = true
 	}

@@ -108,3 +108,18 @@ func TestStep_WithAKeyOfAnotherShardIsInvalid(t *testing.T) {
 		require.Equal(t, onelogv1.ErrorCode_ERROR_CODE_INVALID, g.requireResponse(request.NotApplied).Error.Code)
 	}
 }
+
+// Its wait would keep the locks of the transaction's other parts.
+func TestStep_ThatMeetsAStuckHolderIsRefusedAtOnce(t *testing.T) {
+	g, leader := newLedGroup(t)
+	g.submitOperation("old")
+	g.submitStep(request.Prepare, 0, newTestTask("new").Request.Operations...)
+	g.runUntilIdle(connectAll)
+	locks, task := leader.leader.participant.Locks, &Task{Class: request.ClassParticipant}
+	locks.MarkStuck(locks.FindHolder(1))
+	task.Initialize(1, 1, &onelogv1.Request{Step: &onelogv1.Step{Type: request.Lock, AttemptId: 2}, Operations: newTestTask("").Request.Operations})
+	g.hosts[1].responses = nil
+	leader.SubmitTask(task)
+	leader.StartTasks(testQuotaBytes)
+	require.Equal(t, request.ReasonKeyLocked, g.requireResponse(request.NotApplied).Error.Reason)
+}

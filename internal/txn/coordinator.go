@@ -22,6 +22,8 @@ type Host interface {
 	CancelLockWait(t *Transaction) bool
 	// ReserveVotes charges votes of size bytes to a transaction's request. Unless it returns nil, that response ends the request.
 	ReserveVotes(t *Transaction, size int) *onelogv1.Response
+	// IsShardSilent reports whether a shard has stopped answering.
+	IsShardSilent(shard uint32) bool
 	// CountAbort counts an attempt that is repeated.
 	CountAbort()
 }
@@ -77,8 +79,11 @@ func (c *Coordinator) BeginAttempt(t *Transaction) {
 func (c *Coordinator) requestMissingVotes(t *Transaction) {
 	t.pendingCount, t.hasNewVote, t.refusal = 0, false, nil
 	resultSize := t.GetVoteBytes()
+	// Silent shards get a round of their own, so that no other part holds locks while they time out.
+	isSilent := func(p part) bool { return !p.hasVote() && c.host.IsShardSilent(p.shard) }
+	asksOnlySilent := len(t.parts) > 1 && slices.ContainsFunc(t.parts, isSilent)
 	for index := range t.parts {
-		if p := &t.parts[index]; !p.hasVote() && resultSize <= request.MaxResultSize {
+		if p := &t.parts[index]; !p.hasVote() && resultSize <= request.MaxResultSize && (!asksOnlySilent || isSilent(*p)) {
 			t.pendingCount, resultSize = t.pendingCount+1, resultSize+int(p.maxResultSize)
 			c.requestVote(t, p)
 		}

@@ -17,7 +17,7 @@ import (
 )
 
 func TestRequest_ThatWaitsForAShardWithoutAMajorityDelaysNoOther(t *testing.T) {
-	for _, name := range []string{"scan", "many scans", "get", "get of two keys", "debit"} {
+	for _, name := range []string{"scan", "many scans", "get", "get of two keys", "debit", "read of two shards", "read of the failed shard"} {
 		t.Run(name, func(t *testing.T) {
 			runShardPair(t, func(p *shardPair) {
 				shop := string(p.remoteKey)
@@ -38,10 +38,20 @@ func TestRequest_ThatWaitsForAShardWithoutAMajorityDelaysNoOther(t *testing.T) {
 				commit.answerUnknown()
 				p.stepInterceptor.Store(nil)
 
+				// A second shop is in the payer's shard, and no intent of the failed shard holds it.
+				otherShop := "{" + string(p.getKey(payerShard, "other shop")) + "}"
+				newRead := func(keys ...string) []*onelogv1.Request {
+					read := &onelogv1.Request{}
+					for _, key := range keys {
+						read.Operations = append(read.Operations, newOperation(request.Get, key, ""))
+					}
+					return []*onelogv1.Request{read}
+				}
 				scan := &onelogv1.Request{Scan: &onelogv1.ScanRequest{Prefix: []byte(entries)}}
 				waiting := map[string][]*onelogv1.Request{
 					"scan": {scan}, "many scans": slices.Repeat([]*onelogv1.Request{scan}, 300), "get": {newGet([]byte(balance), linearizable)},
-					"get of two keys": {{Operations: []*onelogv1.Operation{newOperation(request.Get, free, ""), newOperation(request.Get, balance, "")}}},
+					"get of two keys": newRead(free, balance), "read of two shards": newRead(balance, otherShop),
+					"read of the failed shard": newRead(free, otherShop, string(p.homeKey)),
 					"debit": {{
 						Operations:  []*onelogv1.Operation{{Type: request.Increment, Key: []byte(balance), Delta: -1}, newOperation(request.Put, string(payerKey), "refund")},
 						Idempotency: &onelogv1.Idempotency{Key: []byte("debit")},
@@ -57,7 +67,7 @@ func TestRequest_ThatWaitsForAShardWithoutAMajorityDelaysNoOther(t *testing.T) {
 				time.Sleep(txn.CallTimeout + 2*txn.MaxWaitMs*time.Millisecond)
 				for range 10 {
 					startTime := time.Now()
-					p.requireOutcome(request.Applied, p.startRequest(append(newPayment(payerKey), newOperation(request.Put, free, ""))...)())
+					p.requireOutcome(request.Applied, p.startRequest(append(newPayment(payerKey), newOperation(request.Put, free, ""), newDelta([]byte(otherShop), 1))...)())
 					p.requireOutcome(request.Applied, leader.sendRequest(&onelogv1.Request{Scan: &onelogv1.ScanRequest{Prefix: payerKey}}, time.Second))
 					require.Less(p.t, time.Since(startTime), normalLatencyLimit)
 					time.Sleep(70 * time.Millisecond)

@@ -28,6 +28,9 @@ func (t *Table) MeetsStuckHolder(claim *Claim) bool {
 	return lock != nil && lock.stuckCount > 0 && lock.conflictsWith(claim)
 }
 
+// HasMetStuckHolder reports whether the last admission of a waiter that is not parked has failed for a stuck holder.
+func (w *Waiter) HasMetStuckHolder() bool { return w.stuckLock != nil }
+
 // markRelaxed makes the waiters ready that have left their positions for lock.
 func (t *Table) markRelaxed(lock *keyLock) {
 	t.clock++
