@@ -104,6 +104,14 @@ func (r *Recovery) joinEmptyNodes(ctx context.Context, client *cluster.Client) e
 		return nil
 	}
 	if !r.replacesMetadataGroup() {
+		// Only the fence makes room in a full list while a shard has no leader.
+		if slices.ContainsFunc(emptyNodes, func(descriptor *nodev1.NodeDescriptor) bool {
+			return len(descriptor.FormerStoreIds) >= planner.MaxFormerStoreCount
+		}) {
+			if err := r.fenceLostStores(ctx, client, topology, topology.Version); err != nil {
+				return retry.MarkPermanent(err)
+			}
+		}
 		for _, descriptor := range emptyNodes {
 			if planner.CheckAdoption(topology, descriptor, r.survey.Statuses[descriptor.Id]) == nil {
 				continue

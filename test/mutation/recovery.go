@@ -15,6 +15,11 @@ var recoveryMutations = []mutation{
 		tests:        []testName{{"internal/cluster", "TestSetAddress_RefusesAnEmptyNodeWhileAShardHasNoLeader"}},
 	},
 	{
+		name:         "former_stores_block_recovery",
+		replacements: []replacement{{"internal/recovery/fence.go", "len(descriptor.FormerStoreIds) >= planner.MaxFormerStoreCount", "false"}},
+		tests:        []testName{nameSimulationTest("TestRecover_ServesAfterMoreEmptyStartsThanANodeHasFormerStores")},
+	},
+	{
 		name:         "silent_voter_counts_as_lost",
 		replacements: []replacement{{"internal/recovery/plan.go", "r.checkNodeAnswers(nodeID); err != nil", "r.checkNodeAnswers(nodeID); err != nil && r.survey.Statuses[nodeID] != nil"}},
 		tests:        []testName{nameSimulationTest("TestRecover_RefusesWhileOneVoterIsSilent")},

@@ -168,14 +168,14 @@ func TestPlanner_KeepsTheStoresOfALeaderlessShardThroughManyEmptyStarts(t *testi
 			original[id] = node
 		}
 	}
-	for range 2 * maxFormerStoreCount {
+	for range 2 * MaxFormerStoreCount {
 		for id := range original {
 			m.wipeNode(id)
 		}
 		m.runRound(planner, 20)
 	}
 	for id, node := range original {
-		require.Len(t, FindNode(m.plan.Topology, id).FormerStoreIds, maxFormerStoreCount)
+		require.Len(t, FindNode(m.plan.Topology, id).FormerStoreIds, MaxFormerStoreCount)
 		m.nodes[id] = node
 	}
 	m.runUntilConverged(planner, 5)

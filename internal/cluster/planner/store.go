@@ -11,8 +11,9 @@ import (
 // volume may only be unmounted. Each shard's membership decides which store it uses, so
 // a descriptor lists the previous stores, and takes one back when it returns.
 
-// maxFormerStoreCount bounds NodeDescriptor.FormerStoreIds. At the bound a new store waits for its adoption.
-const maxFormerStoreCount = 8
+// MaxFormerStoreCount bounds NodeDescriptor.FormerStoreIds. At the bound a new store waits for its adoption,
+// until a former one is removed from all shards or fenced.
+const MaxFormerStoreCount = 8
 
 // hasReturned reports whether status, which may be nil, comes from a former store that may serve again.
 func hasReturned(topology *nodev1.Topology, descriptor *nodev1.NodeDescriptor, status *nodev1.NodeStatus) bool {
@@ -64,7 +65,10 @@ func (p *Planner) adoptStore(node *nodeState, next *nodev1.NodeDescriptor) {
 		needed := slices.DeleteFunc(slices.Clone(next.FormerStoreIds), func(storeID uint64) bool {
 			return storeID == reported.StoreId || p.isRemovedEverywhere(next.Id, storeID)
 		})
-		if len(needed) >= maxFormerStoreCount {
+		if len(needed) >= MaxFormerStoreCount {
+			needed = slices.DeleteFunc(needed, func(storeID uint64) bool { return slices.Contains(p.plan.Topology.LostStoreIds, storeID) })
+		}
+		if len(needed) >= MaxFormerStoreCount {
 			return
 		}
 		if hasReturned(p.plan.Topology, next, node.status) {

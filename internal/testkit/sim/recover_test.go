@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/recovery"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/snapshot"
@@ -220,5 +221,26 @@ func TestVerify_WaitsOnceForAllShardsWithoutALeader(t *testing.T) {
 			require.Contains(s.t, result.Error, fmt.Sprintf("shard %d has no reachable leader", index+1))
 		}
 		s.startNodes()
+	})
+}
+
+// The metadata group keeps its majority, and adopts each empty store until the node's list of former stores is full.
+func TestRecover_ServesAfterMoreEmptyStartsThanANodeHasFormerStores(t *testing.T) {
+	runIdleCluster(t, newFleetOptions(10), func(s *simulation) {
+		shard, lost := s.selectReplicaNodes(3, 0)
+		key := s.getKey(shard, "key")
+		s.applyOnAny(newPut(key, "old"), s.nodes...)
+		time.Sleep(time.Second)
+		s.replaceMachines(lost...)
+		for range planner.MaxFormerStoreCount + 1 {
+			time.Sleep(10 * time.Second)
+			lost[0].restartEmpty()
+		}
+		topology := s.requireAdminClient(s.adminDialer.Dial).TakeSurvey(s.ctx).Topology
+		require.Len(s.t, topology.FindNode(lost[0].id).FormerStoreIds, planner.MaxFormerStoreCount)
+		_, err := s.recoverWithOptions(recovery.SourceOptions{})
+		require.NoError(s.t, err)
+		s.waitUntilHealthy()
+		s.requireLinearizableValue(key, "old", s.nodes...)
 	})
 }
