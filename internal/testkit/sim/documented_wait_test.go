@@ -14,10 +14,12 @@ import (
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 // nonWitnessPattern captures the node IDs that a wait reason excludes from a comparison.
@@ -108,9 +110,26 @@ func (s *simulation) trustDisksOfReducedShards(ctx context.Context) {
 			waiting := slices.DeleteFunc(survey.ListWaitingReplicas(nil), func(replica cluster.ShardProblem) bool { return !s.isDocumentedWait(survey, replica) })
 			if len(waiting) > 0 {
 				s.logEvent("trust the disks of %v", waiting)
+				s.hasTrustedDisks.Store(true)
 			}
 			return admin.TrustDisks(ctx, survey, waiting)
 		})
+		if s.hasTrustedDisks.Load() {
+			s.resumeShards(ctx)
+		}
+	}
+}
+
+// resumeShards is the step after trust-disks for an operator who knows that nothing was lost. The caller repeats it.
+func (s *simulation) resumeShards(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	for _, operationType := range []onelogv1.OperationType{request.EndWaitingParts, request.Resume} {
+		for _, shard := range s.listDataShards() {
+			if s.clients[0].Do(ctx, newRequest(&onelogv1.Operation{Type: operationType, Key: s.getKey(shard, "resume")})).Outcome != request.Applied {
+				return
+			}
+		}
 	}
 }
 

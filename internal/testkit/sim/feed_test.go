@@ -54,6 +54,10 @@ func (s *simulation) readFeedUntil(ctx context.Context, replica *feedtest.Replic
 	return err
 }
 
+func (s *simulation) isHistoryChangeExpected(err error) bool {
+	return s.hasTrustedDisks.Load() && errors.Is(err, client.ErrHistoryChanged)
+}
+
 func hasCut(batch *onelogv1.ChangeBatch) bool { return batch.Cut != nil }
 
 func (s *simulation) readFeedUntilCut(replica *feedtest.Replica, options client.FeedOptions) error {
@@ -149,7 +153,9 @@ func (s *simulation) checkFeedUnderFaults(seed uint64) {
 				}
 				return random.IntN(200) == 0
 			})
-			if err != nil && ctx.Err() == nil {
+			if s.isHistoryChangeExpected(err) {
+				replica = feedtest.NewReplica()
+			} else if err != nil && ctx.Err() == nil {
 				s.reportViolation("the feed has failed: %v", err)
 				return
 			}
@@ -165,7 +171,12 @@ func (s *simulation) checkFeedUnderFaults(seed uint64) {
 	s.stopWorkload()
 	stopFeed()
 	s.waitUntil(recoveryTimeout, "equal records in the feed and the store", func() error {
-		require.NoError(s.t, s.readFeedUntilCut(replica, options))
+		err := s.readFeedUntilCut(replica, options)
+		if s.isHistoryChangeExpected(err) {
+			replica = feedtest.NewReplica()
+			return err
+		}
+		require.NoError(s.t, err)
 		// An abandoned write or an on_expiry may follow the cut.
 		if !maps.Equal(replica.GetLastingRecords(), s.readLastingRecords()) {
 			return errors.New("they differ")

@@ -116,6 +116,8 @@ type simulation struct {
 	mayHaveDrains atomic.Bool
 	// loweredReplicaCount is the lowest replica count that was requested, or 0.
 	loweredReplicaCount atomic.Uint32
+	// hasTrustedDisks is set once trustDisksOfReducedShards has begun a new history.
+	hasTrustedDisks atomic.Bool
 	// stepInterceptor is nil, or takes the steps of transactions.
 	stepInterceptor atomic.Pointer[stepInterceptor]
 	// allowsDirectCalls lets half of the steps bypass stepInterceptor.
