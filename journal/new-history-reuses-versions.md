@@ -28,6 +28,10 @@ the history when it applies that epoch's first entry. A node that stores a snaps
 | The first leader after a gap in the terms logs an effect | A crash between its empty entry and that effect hides the gap from the next leader. A field for the last gap would suspend every cluster at its upgrade that had ever used the command |
 | Keep the history number, so that valid cursors continue | A snapshot from before the command can be ahead of the archive's log, and on the lost branch. Each reader would need a rule of its own |
 
+A later check by a model found that a missing node, when it returned with its data, proved the trusted disks to be old. They then became `damaged`, with all writes
+since. A trusted store now records the peers that were connected, and only refuses any other one with such a proof. Ignoring the proof was rejected, because it may
+also be of a later rollback. A refused peer completes no handshake, so it counts toward no majority.
+
 **Cost.** Format version 6. No node can tell a harmless `trust-disks` from a lossy one, so each one needs `resume`, ends the feed's cursors, and makes an archive copy
 those shards again. Afterwards a term takes 9 bytes in each entry instead of 4. After any of the three commands, a version takes 9 bytes instead of 6 to 8.
 

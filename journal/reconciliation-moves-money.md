@@ -40,6 +40,9 @@ supersedes: [suspended-expiry.md]
 the prepare, the repeat is a replay and the credit stays lost. In the opposite case it credits twice. Neither leaves an intent or a decision, so no list can
 have it. The page therefore counts each payment's entries per account, and prints the exact difference before and after.
 
+A later check by a model broke the first version of the page twice. Repairs with their original `min` were declined, because the refunds that they had spent
+wait until the last step, so they are sent without bounds. And `awk` compared long numeric keys as floating-point numbers.
+
 **Cost.** Format version 6. A transfer across two shards with a UUID as its key logs 315 bytes instead of 242, and its idempotency record has 48 bytes
 instead of 27 (1,000 transfers over HTTP on one node). Throughput was not measured.
 A query for an attempt that the home does not know reads one record. Requests within one shard are unchanged. `resume` reads the state of every shard.

@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
 )
 
@@ -44,10 +45,15 @@ waits for "onelog resume". Without --accept-data-loss, the command only lists th
 			return err
 		}
 		waiting := survey.ListWaitingReplicas(shardIDs)
+		hasEpochs := format.GetVersion(survey.Topology) >= format.EpochVersion
+		if !hasEpochs && len(waiting) > 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "The disks have format version %d, so no new history begins. If one is old, holds whose capture was lost are refunded "+
+				"and versions repeat: use \"onelog backup --from-survivors\" and a restore instead.\n", format.GetVersion(survey.Topology))
+		}
 		if *acceptsLoss {
 			tolerateOutputErrors(command)
 			waiting, err = admin.TrustDisksUntilLed(command.Context(), survey, shardIDs)
-			if slices.ContainsFunc(waiting, func(replica cluster.ShardProblem) bool { return replica.ShardID != keyspace.MetadataShard }) {
+			if hasEpochs && slices.ContainsFunc(waiting, func(replica cluster.ShardProblem) bool { return replica.ShardID != keyspace.MetadataShard }) {
 				fmt.Fprintln(command.ErrOrStderr(), resumeAdvice)
 			}
 			if err != nil {

@@ -33,6 +33,9 @@ var errStoreClosed = errors.New("the store is closed")
 
 // store is an open log and engine, with the workers and connections that use them.
 type store struct {
+	// isTrusting serializes the calls of TrustDisk.
+	isTrusting atomic.Bool
+
 	node       *Node
 	config     *Config
 	logger     *slog.Logger
@@ -216,7 +219,7 @@ func (s *store) openFiles() (err error) {
 			}
 			s.postToAll(func(w *worker) { w.handlePeerChange(peer.GetNodeID(), up) })
 		},
-		OnOldDisk: s.reportDamage,
+		OnOldDisk: s.handleOldDisk,
 		OnTick:    s.checkHealth,
 	})
 	if err != nil {

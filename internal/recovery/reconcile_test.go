@@ -28,6 +28,8 @@ import (
 const (
 	openingBalance = 100
 	paymentAmount  = 25
+	// firstPaymentID is equal to the next ones as a floating-point number.
+	firstPaymentID = 202701100000000000
 )
 
 // side is what a payment does in one account. ACCOUNT in its operations stands for the partition key.
@@ -69,7 +71,7 @@ func listPayments() (payments []payment) {
 		for _, hasKey := range []bool{true, false} {
 			for homeEnd := range endsAfter + 1 {
 				for partEnd := range endsAfter + 1 {
-					payments = append(payments, payment{id: fmt.Sprint("payment/", len(payments)), hasKey: hasKey, sides: sides, ends: [2]copyEnd{homeEnd, partEnd}})
+					payments = append(payments, payment{id: fmt.Sprint(firstPaymentID + len(payments)), hasKey: hasKey, sides: sides, ends: [2]copyEnd{homeEnd, partEnd}})
 				}
 			}
 		}
@@ -216,7 +218,9 @@ func (o *operator) repairPayment(p payment, expectedCount int, listed recovery.T
 		switch {
 		case count > expectedCount:
 			o.runCommand(repairAccount, name, "OPERATIONS="+formatTransaction(p.formatSide(index, p.sides[index].opposites, "reversed/"+p.id)))
-		case count < expectedCount && index == 1 && listed.State == recovery.PartUnknown:
+		case count < expectedCount && index == 0:
+			o.runCommand(repeatPayment, name, "TRANSACTION="+formatTransaction(p.formatSide(index, p.sides[index].operations, p.id)))
+		case count < expectedCount && listed.State == recovery.PartUnknown:
 			o.runCommand(repairAccount, name, "OPERATIONS="+string(listed.Transaction))
 		case count < expectedCount:
 			o.runCommand(repairAccount, name, "OPERATIONS="+formatTransaction(p.formatSide(index, p.sides[index].operations, p.id)))
@@ -249,7 +253,7 @@ func TestReconcilePage_ConservesTheMoneyOfEveryCopy(t *testing.T) {
 		for index, side := range p.sides {
 			ends[uint32(2*number+index+1)] = p.ends[index]
 			operations := strings.TrimSuffix(fmt.Sprintf(`{"put": {"key": "ACCOUNT/balance", "value": "%d"}},%s`, openingBalance, side.setup), ",")
-			require.Equal(t, request.Applied, sendTransaction(t, store, formatTransaction(p.formatSide(index, operations, "opening")), "").Outcome)
+			require.Equal(t, request.Applied, sendTransaction(t, store, formatTransaction(p.formatSide(index, operations, fmt.Sprint(firstPaymentID-1))), "").Outcome)
 		}
 	}
 	log := recordLog(t, source, func() {

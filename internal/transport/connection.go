@@ -104,7 +104,7 @@ func (t *Transport) exchangeHellos(c *connection, socket net.Conn) (err error) {
 	}
 	if remote.seen.storeID == t.config.StoreID && !t.config.Log.ContainsPosition(remote.seen.position) {
 		err := fmt.Errorf("old disk: node %d saw log position %+v, which this log does not contain", remote.fromNodeID, remote.seen.position)
-		t.config.OnOldDisk(err)
+		t.config.OnOldDisk(remote.storeID, err)
 		return err
 	}
 	c.peer = t.GetPeer(uint32(remote.fromNodeID))

@@ -20,6 +20,11 @@ var recoveryMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestRecover_ServesAfterMoreEmptyStartsThanANodeHasFormerStores")},
 	},
 	{
+		name:         "returning_node_condemns_trusted_store",
+		replacements: []replacement{{"internal/node/evidence.go", "if !s.node.directory.WasTrustedWithout(peerStoreID) {", "if true {"}},
+		tests:        []testName{nameSimulationTest("TestTrustDisks_BeginsAHistoryAsARecoveryDoes")},
+	},
+	{
 		name:         "silent_voter_counts_as_lost",
 		replacements: []replacement{{"internal/recovery/plan.go", "r.checkNodeAnswers(nodeID); err != nil", "r.checkNodeAnswers(nodeID); err != nil && r.survey.Statuses[nodeID] != nil"}},
 		tests:        []testName{nameSimulationTest("TestRecover_RefusesWhileOneVoterIsSilent")},

@@ -101,7 +101,7 @@ func (d Directory) eraseStore() error {
 	}
 	if err := d.removeFiles(identityName, topologyName, identityName+disk.CopySuffix, topologyName+disk.CopySuffix,
 		identityName+disk.TemporarySuffix, topologyName+disk.TemporarySuffix, damagedName, ClockLeadsName, StoredTimeName, formerNodesName,
-		PurgeName, PurgeName+disk.TemporarySuffix); err != nil {
+		PurgeName, PurgeName+disk.TemporarySuffix, trustName, trustName+disk.TemporarySuffix); err != nil {
 		return err
 	}
 	return d.removeFiles(discardName)

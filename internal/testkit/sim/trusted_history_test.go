@@ -39,9 +39,16 @@ func TestTrustDisks_BeginsAHistoryAsARecoveryDoes(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		require.NoError(s.t, s.trustDisksUntilLed(append(s.listDataShards(), keyspace.MetadataShard)...))
 		require.Greater(s.t, s.applyRequest(newPut(key, "new")).Results[0].Version, lostVersion)
+		// The missing node has seen later positions of the trusted stores, which have the only copies of the new write.
+		s.nodes[2].startProcess()
+		time.Sleep(10 * time.Second)
+		for _, machine := range s.nodes[:2] {
+			require.Equal(s.t, nodev1.NodeStatus_STATE_ACTIVE, machine.requireStatus().State)
+		}
 		s.nodes[2].loseDisk()
 		s.nodes[2].startProcess()
 		s.waitUntilHealthy()
+		require.Equal(s.t, "new", s.readValue(key))
 		historyNumber := s.getHistoryNumber(testedShard)
 		require.NotZero(s.t, historyNumber)
 
