@@ -20,7 +20,7 @@ For moves, each replica reports its first entry and its first retained one, and 
 | Wait with it as a learner | A node has at most 8, so 1,500 shards would wait in turns |
 | Remove the replica, and only delay its erasure | A reader would have to search all nodes, and a drain would wait just as long |
 
-So it stops before it adds the replacement, and all shards wait together. A consumer that never advances would renew the wait without end, so the controller ends it after 10.5 minutes.
+So it stops before it adds the replacement, and all shards wait together. The first version also held back the exchange once a replacement existed, and so kept six voters for minutes after a `recover`. A consumer that never advances would renew the wait without end, so the controller ends it after 10.5 minutes.
 A shard that lacks a replica never waits. `node add` returns when only such waits remain, and `drain` and `remove` wait. Replacing fewer than all replicas of a shard normally waits for nothing.
 
 Tests: `TestStore_RetainsEachPositionForItsLeaseWhateverOtherReadersDo`, `TestFeed_RetainsACursorWhileOtherFeedsComeAndAdvance` and `TestFeed_KeepsItsCursorWhileAllReplicasMove`, with the mutations

@@ -43,8 +43,6 @@ func (p *Planner) proposeExchange(id uint32) *nodev1.Placement {
 	next := published.CloneVT()
 	if next.NodeIds[slices.Index(next.NodeIds, outgoing)] = desired[incoming]; !p.hasServingMajority(next.NodeIds) {
 		return nil
-	} else if shard.awaitsReaders && shard.report.losesRetainedEntries(published.NodeIds, next.NodeIds) {
-		return nil
 	}
 	return next
 }

@@ -42,7 +42,7 @@ func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
 	exchanged := make(map[uint32]*nodev1.Placement)
 	if !now.Before(p.nextPublishTime) {
 		for id, target := range p.plan.Targets {
-			if p.hasVoters(&p.shards[id], target.NodeIds) && p.hasServingMajority(target.NodeIds) && !p.awaitsVerification(id) && !p.shards[id].awaitsReaders {
+			if p.hasVoters(&p.shards[id], target.NodeIds) && p.hasServingMajority(target.NodeIds) && !p.awaitsVerification(id) && !p.retainsSurplusReplicas(id) {
 				finished = append(finished, id)
 			} else if next := p.proposeExchange(id); next != nil {
 				exchanged[id] = next

@@ -27,22 +27,22 @@ func (r *ShardReport) listRetainingNodes(published []uint32) (nodeIDs []uint32) 
 	return nodeIDs
 }
 
-// losesRetainedEntries reports whether readers would lack entries once next is published.
-func (r *ShardReport) losesRetainedEntries(published, next []uint32) bool {
-	retainingIDs := r.listRetainingNodes(published)
-	return len(retainingIDs) > 0 && !slices.ContainsFunc(retainingIDs, func(nodeID uint32) bool { return slices.Contains(next, nodeID) })
-}
-
-// AwaitsReaders reports whether the move from published to target waits for the retention to end. It stops before it adds the
-// last replica's replacement, because an extra voter can raise the quorum. A lower replica count adds none.
-// A shard that lacks a replica does not wait.
+// AwaitsReaders reports whether the move from published to target waits for the retention to end. It stops before it adds the last
+// retaining replica's replacement, or before a lower replica count drops it. It never waits with an extra voter, which can raise the
+// quorum, so a replacement that was already added takes over. A shard that lacks a replica does not wait.
 func (r *ShardReport) AwaitsReaders(published, target []uint32) bool {
 	lacksVoter := func(nodeID uint32) bool {
 		member := FindMember(r.Membership, nodeID)
 		return member == nil || member.Learner || r.FindReplica(member) == nil
 	}
-	return r.losesRetainedEntries(published, target) && !slices.ContainsFunc(published, lacksVoter) &&
-		(len(r.listRetainingNodes(published)) == 1 || !slices.ContainsFunc(target, lacksVoter))
+	retainingIDs := r.listRetainingNodes(published)
+	isLeaving := len(retainingIDs) > 0 && !slices.ContainsFunc(retainingIDs, func(nodeID uint32) bool { return slices.Contains(target, nodeID) })
+	return isLeaving && !slices.ContainsFunc(published, lacksVoter) && (len(retainingIDs) == 1 || len(target) < len(published))
+}
+
+// retainsSurplusReplicas reports whether a lower replica count waits for readers.
+func (p *Planner) retainsSurplusReplicas(id uint32) bool {
+	return p.shards[id].awaitsReaders && len(p.plan.Targets[id].NodeIds) < len(p.plan.Topology.Shards[id].NodeIds)
 }
 
 // trackReaderWaits finds the moves that wait for readers.
