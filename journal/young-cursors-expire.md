@@ -8,7 +8,7 @@ status: current
 Independent checks by a model got `cursor_expired` for cursors of 6 to 40 s: a stalled consumer lost what waited in its socket, two consumers of one cursor shared a retention,
 consumer 0 of 2 replaced that of the former single one, 256 short feeds evicted it, and a `node add` moved all replicas. The first four came from retaining one position per reader.
 
-A node now keeps the minimum per shard of each 10 s, for five minutes: at most 32 maps for any number of readers. It ignores a position that it has already truncated,
+A node now keeps the minimum per shard of each 10 s, for five minutes: at most 32 maps for all feeds, and as many for archives and backups. It ignores a position that it has already truncated,
 so an expired consumer retains nothing. Nothing can be released early. So while a feed or an archive runs, and for five minutes after a backup or an export, the log has the last
 five minutes up to its budget, where it had the replay budget before. It still yields to a full disk and to a purge.
 
@@ -21,7 +21,8 @@ For moves, each replica reports its first entry and its first retained one, and 
 | Remove the replica, and only delay its erasure | A reader would have to search all nodes, and a drain would wait just as long |
 
 So it stops before it adds the replacement, and all shards wait together. The first version also held back the exchange once a replacement existed, and so kept six voters for minutes after a `recover`. A consumer that never advances would renew the wait without end, so the controller ends it after 10.5 minutes.
-A shard that lacks a replica never waits. `node add` returns when only such waits remain, and `drain` and `remove` wait. Replacing fewer than all replicas of a shard normally waits for nothing.
+A shard that lacks a replica never waits. Only feeds count: when every reader did, a `node remove` waited five minutes after a finished export.
+`node add` returns when only such waits remain, and `drain` and `remove` wait. Replacing fewer than all replicas of a shard normally waits for nothing.
 
 Tests: `TestStore_RetainsEachPositionForItsLeaseWhateverOtherReadersDo`, `TestFeed_RetainsACursorWhileOtherFeedsComeAndAdvance` and `TestFeed_KeepsItsCursorWhileAllReplicasMove`, with the mutations
 `feed_releases_position_of_another` and `move_removes_retained_entries`. The test of a failed export now allows the lease to pass.

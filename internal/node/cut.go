@@ -10,6 +10,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/shard"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -51,7 +52,11 @@ func (v *service) RetainLog(ctx context.Context, request *nodev1.RetainLogReques
 		if err != nil {
 			return nil, err
 		}
-		s.log.RetainEntries(request.Indexes)
+		kind := logstore.ReaderOfCopy
+		if request.IsFeed {
+			kind = logstore.ReaderOfFeed
+		}
+		s.log.RetainEntries(kind, request.Indexes)
 		return &nodev1.Empty{}, nil
 	})
 }

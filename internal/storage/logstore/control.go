@@ -32,10 +32,10 @@ type control struct {
 	durableFrameNumber uint64
 	// boots have consecutive numbers. Offset is final in all but the last.
 	boots []Position
-	// tailLoss and hasReaders are last, where an earlier release has written zeros and reads nothing.
+	// tailLoss and readerKind are last, where an earlier release has written zeros and reads nothing.
 	tailLoss TailLoss
-	// hasReaders makes the next boot retain the log for external readers. Format version 5 has their number here, and then their IDs.
-	hasReaders bool
+	// readerKind, unless 0, makes the next boot retain the log for external readers. Format version 5 has their number here, and then their IDs.
+	readerKind ReaderKind
 }
 
 // getSalt returns the value that marks the frames and footer of one use of a
@@ -72,9 +72,7 @@ func encodeControl(c *control, generation uint64) []byte {
 		}
 		fields = binary.AppendUvarint(binary.LittleEndian.AppendUint64(fields, boot.BootID), boot.Offset)
 	}
-	if fields = append(fields, byte(c.tailLoss), 0); c.hasReaders {
-		fields[len(fields)-1] = 1
-	}
+	fields = append(fields, byte(c.tailLoss), byte(c.readerKind))
 	binary.LittleEndian.PutUint32(block, disk.UpdateChecksum(0, block[4:]))
 	return block
 }
@@ -99,7 +97,7 @@ func decodeControl(block []byte) (c *control, generation uint64, err error) {
 		}
 		c.boots = append(c.boots, Position{BootNumber: bootNumber, BootID: decoder.ReadUint64(), Offset: decoder.ReadUvarint()})
 	}
-	c.tailLoss, c.hasReaders = TailLoss(decoder.ReadUint8()), decoder.ReadUint8() != 0
+	c.tailLoss, c.readerKind = TailLoss(decoder.ReadUint8()), min(ReaderKind(decoder.ReadUint8()), ReaderOfFeed)
 	if decoder.Err() != nil || c.tailLoss > TailLossCertain || len(c.boots) > maxBootCount ||
 		c.firstSequence == 0 || c.firstSequence > max(1, c.sealedSequence) || c.sealedSequence >= max(1, c.lastSequence) {
 		return nil, 0, fmt.Errorf("invalid fields: %w", disk.ErrCorrupt)

@@ -294,7 +294,7 @@ func (m *maintainer) writeControl() error {
 	s.mutex.Lock()
 	m.control.durableFrameNumber, m.control.movedFileCount = s.index.frameNumber, 0
 	s.hasChangedReaders.Store(false)
-	m.control.hasReaders, m.isControlDirty = s.updateRetention(), true
+	m.control.readerKind, m.isControlDirty = s.updateRetention(), true
 	for _, moved := range s.index.movedSegments {
 		if moved.isDropped {
 			m.control.movedFileCount++

@@ -129,7 +129,7 @@ func openStore(options Options) (*Store, error) {
 	r.control.startBoot(r.shardFrameNumber)
 	s := &Store{
 		options: options, directory: d, index: r.logIndex, currentShards: map[uint32]bool{}, appendLimit: math.MaxInt64,
-		retention:     restoreRetention(r.control.hasReaders),
+		retention:     restoreRetention(r.control.readerKind),
 		initialShards: r.copyShardLogs(), initialNodeState: r.nodeState, boots: r.control.boots,
 		spares:  make(chan *segment, max(spareSegmentCount, len(r.spares))),
 		closing: make(chan struct{}), failed: make(chan struct{}), writerDone: make(chan struct{}),

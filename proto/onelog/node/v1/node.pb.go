@@ -2222,7 +2222,7 @@ type ReplicaStatus struct {
 	// The commits that the log has not forgotten.
 	DecisionCount uint32                     `protobuf:"varint,104,opt,name=decision_count,json=decisionCount,proto3" json:"decision_count,omitempty"`
 	WriteRefusal  ReplicaStatus_WriteRefusal `protobuf:"varint,120,opt,name=write_refusal,json=writeRefusal,proto3,enum=onelog.node.v1.ReplicaStatus_WriteRefusal" json:"write_refusal,omitempty"`
-	// The first entry in the log, and the first that it keeps for a feed, an archive or a backup, or 0.
+	// The first entry in the log, and the first that it keeps for a feed, or 0.
 	FirstIndex         uint64 `protobuf:"varint,110,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	FirstRetainedIndex uint64 `protobuf:"varint,111,opt,name=first_retained_index,json=firstRetainedIndex,proto3" json:"first_retained_index,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -3626,7 +3626,9 @@ type RetainLogRequest struct {
 	// Only a node of format version 5 uses it, to replace the reader's earlier request.
 	ReaderId uint64 `protobuf:"fixed64,2,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
 	// By shard ID, the last entry that the reader does not need.
-	Indexes       map[uint32]uint64 `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Indexes map[uint32]uint64 `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// A move waits only for the entries of feeds. An archive or a backup can copy a shard again instead.
+	IsFeed        bool `protobuf:"varint,4,opt,name=is_feed,json=isFeed,proto3" json:"is_feed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3680,6 +3682,13 @@ func (x *RetainLogRequest) GetIndexes() map[uint32]uint64 {
 		return x.Indexes
 	}
 	return nil
+}
+
+func (x *RetainLogRequest) GetIsFeed() bool {
+	if x != nil {
+		return x.IsFeed
+	}
+	return false
 }
 
 type CutRequest struct {
@@ -5014,12 +5023,13 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12?\n" +
 	"\tcondition\x18\n" +
-	" \x01(\v2!.onelog.node.v1.RecoveryConditionR\tcondition\"\xd3\x01\n" +
+	" \x01(\v2!.onelog.node.v1.RecoveryConditionR\tcondition\"\xec\x01\n" +
 	"\x10RetainLogRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
 	"\treader_id\x18\x02 \x01(\x06R\breaderId\x12G\n" +
-	"\aindexes\x18\x03 \x03(\v2-.onelog.node.v1.RetainLogRequest.IndexesEntryR\aindexes\x1a:\n" +
+	"\aindexes\x18\x03 \x03(\v2-.onelog.node.v1.RetainLogRequest.IndexesEntryR\aindexes\x12\x17\n" +
+	"\ais_feed\x18\x04 \x01(\bR\x06isFeed\x1a:\n" +
 	"\fIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf7\x01\n" +

@@ -1064,6 +1064,7 @@ func (m *RetainLogRequest) CloneVT() *RetainLogRequest {
 	r := new(RetainLogRequest)
 	r.ClusterId = m.ClusterId
 	r.ReaderId = m.ReaderId
+	r.IsFeed = m.IsFeed
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make(map[uint32]uint64, len(rhs))
 		for k, v := range rhs {
@@ -3059,6 +3060,9 @@ func (this *RetainLogRequest) EqualVT(that *RetainLogRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.IsFeed != that.IsFeed {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -6575,6 +6579,16 @@ func (m *RetainLogRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFeed {
+		i--
+		if m.IsFeed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Indexes) > 0 {
 		for k := range m.Indexes {
 			v := m.Indexes[k]
@@ -8692,6 +8706,9 @@ func (m *RetainLogRequest) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.IsFeed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16857,6 +16874,26 @@ func (m *RetainLogRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Indexes[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFeed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFeed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26803,6 +26840,26 @@ func (m *RetainLogRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Indexes[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFeed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFeed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
