@@ -28,7 +28,7 @@ groups:
           description: "Start the nodes that 'onelog status' names as down. If they are lost and no disk was rolled back, run 'onelog trust-disks'."
           runbook: docs/runbooks/waiting-for-trust-disks.md
       - alert: OneLogRestorePointOld
-        expr: min by (job) (onelog_archive_restore_point_age_seconds) > 30 or max by (job) (up{job="onelog-archive"}) == 0
+        expr: min by (job) (onelog_archive_restore_point_age_seconds) > 30 or max by (job) (up{job="onelog-archive"}) == 0 or absent(up{job="onelog-archive"})
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -36,7 +36,7 @@ groups:
           description: "Start 'onelog archive' if it is down, before the nodes drop the log that it lacks. Otherwise read its log."
           runbook: docs/runbooks/restore-point-old.md
       - alert: OneLogClusterDown
-        expr: max by (job) (up{job="onelog"}) == 0
+        expr: max by (job) (up{job="onelog"}) == 0 or absent(up{job="onelog"})
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -19,6 +19,16 @@ func countHeld(t *testing.T, q *HandlerQueue, requestCount int) (heldCount int) 
 	return heldCount
 }
 
+// recordRounds simulates rounds in which queueLength requests finish. The first round starts at q.roundStartAt.
+func recordRounds(q *HandlerQueue, probeDelay, handlerTime time.Duration, queueLength, roundCount int) {
+	for range roundCount {
+		for range queueLength {
+			q.FinishRequest(handlerTime)
+		}
+		q.recordProbe(probeDelay, int64(queueLength), q.roundStartAt+max(probeDelay+handlerTime, updateInterval))
+	}
+}
+
 func TestHandlerQueue_RefusesOnlyTheExcessOfALastingQueue(t *testing.T) {
 	for name, test := range map[string]struct {
 		probeDelay, handlerTime                time.Duration
@@ -33,15 +43,32 @@ func TestHandlerQueue_RefusesOnlyTheExcessOfALastingQueue(t *testing.T) {
 		"starved process": {time.Second, 0, 1, minHandlerQueueLength - 1, 100, 0},
 	} {
 		q := &HandlerQueue{getUtilization: func() float64 { return test.utilization }}
-		roundTime := max(test.probeDelay+test.handlerTime, updateInterval)
-		for index := range test.roundCount {
-			for range test.queueLength {
-				q.FinishRequest(test.handlerTime)
-			}
-			q.recordProbe(test.probeDelay, int64(test.queueLength), time.Duration(index+1)*roundTime)
-		}
+		recordRounds(q, test.probeDelay, test.handlerTime, test.queueLength, test.roundCount)
 		require.Equal(t, test.expectedCount, countHeld(t, q, 1000), name)
 	}
+}
+
+func TestHandlerQueue_ContinuesRefusalsUntilDelayIs25ms(t *testing.T) {
+	for delay, expectsRefusals := range map[time.Duration]bool{15 * time.Millisecond: false, 25 * time.Millisecond: false, 30 * time.Millisecond: true, 60 * time.Millisecond: true} {
+		q := &HandlerQueue{getUtilization: getFullUtilization}
+		recordRounds(q, 100*time.Millisecond, 0, 800, lastingRoundCount)
+		require.Positive(t, countHeld(t, q, 1000))
+		recordRounds(q, delay, 0, 800, 1)
+		require.Equal(t, expectsRefusals, countHeld(t, q, 1000) > 0, "delay %s", delay)
+	}
+}
+
+func TestHandlerQueue_RefusesNothingAtLastingDelayOf15ms(t *testing.T) {
+	q := &HandlerQueue{getUtilization: getFullUtilization}
+	recordRounds(q, 15*time.Millisecond, 0, 800, 100)
+	require.Zero(t, countHeld(t, q, 1000))
+}
+
+// The required count is 300. See docs/reference/known-issues.md.
+func TestExpectedFailure_HandlerQueueRefusesAtLastingDelayOf60ms(t *testing.T) {
+	q := &HandlerQueue{getUtilization: getFullUtilization}
+	recordRounds(q, 60*time.Millisecond, 0, 800, lastingRoundCount)
+	require.Zero(t, countHeld(t, q, 1000), "the queue refuses requests: require 300 refusals, and rename this test")
 }
 
 func getFullUtilization() float64 { return 1 }

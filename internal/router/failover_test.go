@@ -147,6 +147,16 @@ func TestDo_RelaysWhenOnlyClientCannotReachLeader(t *testing.T) {
 	})
 }
 
+// The required outcome is request.Applied. See docs/reference/known-issues.md.
+func TestExpectedFailure_RelaysPastCutLinkWithin850ms(t *testing.T) {
+	runTest(t, func(t *testing.T, f fixture) {
+		f.Fabric.Partition([]string{servertest.ClientHost}, []string{"node1"})
+		response := f.sendWrite(1, 850*time.Millisecond)
+		require.NotEqual(t, request.Applied, response.Outcome, "the write has applied: delete this test, and use its timeout in TestDo_RelaysWhenOnlyClientCannotReachLeader")
+		require.Equal(t, timeout, response.Error.GetCode())
+	})
+}
+
 func TestDo_ReconnectsWhenLeaderReturnsAfterLongOutage(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
 		f.Nodes[1].Process.Kill()

@@ -41,7 +41,7 @@ var steps = []step{
 		return p.planSuite(suite{packagePatterns: []string{"./..."}, namePattern: ".", hasOverlay: true, hasRaceDetector: true})
 	}},
 	{"mutation", nil, (*planner).planMutations},
-	{"external", []string{"chromium", "curl", "git", "jq", "weed"}, (*planner).planExternalTests},
+	{"external", []string{"chromium", "curl", "git", "jq", "promtool", "weed"}, (*planner).planExternalTests},
 	{"clients", []string{"checkstyle", "git", "javac", "mvn", "mypy", "npm", "protoc"}, (*planner).planClientChecks},
 	{"limits", nil, func(p *planner) error {
 		return p.planSuite(suite{packagePatterns: []string{"./" + limitPackage}, namePattern: ".", tags: "external"})

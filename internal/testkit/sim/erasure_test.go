@@ -87,42 +87,40 @@ func (c *erasedCustomer) runErasure() {
 }
 
 func TestSimulation_ErasesEachPartitionAtomicallyAndOnceUnderFaults(t *testing.T) {
-	t.Parallel()
-	seed := max(*seedFlag, 1)
-	random := rand.New(rand.NewPCG(seed, 0))
-	options := drawOptions(seed, random)
-	options.purgeInterval = 2 * time.Second
-	runSimulation(t, options, func(s *simulation) {
-		defer s.startLoadSchedule()()
-		ctx, cancel := context.WithCancel(s.ctx)
-		defer cancel()
-		customer := &erasedCustomer{holdAccount: holdAccount{simulation: s, random: rand.New(rand.NewPCG(options.seed, 0))}}
-		var group sync.WaitGroup
-		group.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(time.Second) {
-				customer.runErasure()
-			}
-		})
-		time.Sleep(2 * time.Second)
-		s.runFaultSchedule(random)
-		s.healAll()
-		defer runInBackground(s.ctx, s.trustDisksOfReducedShards)()
-		cancel()
-		group.Wait()
-		require.Positive(s.t, customer.erasureCount)
+	runWithFaultSeeds(t, func(t *testing.T, options options, random *rand.Rand) {
+		options.purgeInterval = 2 * time.Second
+		runSimulation(t, options, func(s *simulation) {
+			defer s.startLoadSchedule()()
+			ctx, cancel := context.WithCancel(s.ctx)
+			defer cancel()
+			customer := &erasedCustomer{holdAccount: holdAccount{simulation: s, random: rand.New(rand.NewPCG(options.seed, 0))}}
+			var group sync.WaitGroup
+			group.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(time.Second) {
+					customer.runErasure()
+				}
+			})
+			time.Sleep(2 * time.Second)
+			s.runFaultSchedule(random)
+			s.healAll()
+			defer runInBackground(s.ctx, s.trustDisksOfReducedShards)()
+			cancel()
+			group.Wait()
+			require.Positive(s.t, customer.erasureCount)
 
-		s.waitUntil(recoveryTimeout, "the end of all drains", s.cancelDrains)
-		s.waitUntilHealthy()
-		s.stopWorkload()
-		s.waitUntil(recoveryTimeout, "checksums of all replicas", s.compareReplicas)
-		s.waitUntilHealthy()
-		// On the slowest disks of drawOptions, a round copies for about 15 s.
-		const maxCopyTime, searchInterval = 20 * time.Second, 5 * time.Second
-		deadline := time.Now().Add(resultLifetime + 2*(options.purgeInterval+maxCopyTime))
-		for time.Now().Before(deadline) && len(s.findValue(erasedValue)) > 0 {
-			time.Sleep(searchInterval)
-		}
-		require.Empty(s.t, s.findValue(erasedValue))
+			s.waitUntil(recoveryTimeout, "the end of all drains", s.cancelDrains)
+			s.waitUntilHealthy()
+			s.stopWorkload()
+			s.waitUntil(recoveryTimeout, "checksums of all replicas", s.compareReplicas)
+			s.waitUntilHealthy()
+			// On the slowest disks of drawOptions, a round copies for about 15 s.
+			const maxCopyTime, searchInterval = 20 * time.Second, 5 * time.Second
+			deadline := time.Now().Add(resultLifetime + 2*(options.purgeInterval+maxCopyTime))
+			for time.Now().Before(deadline) && len(s.findValue(erasedValue)) > 0 {
+				time.Sleep(searchInterval)
+			}
+			require.Empty(s.t, s.findValue(erasedValue))
+		})
 	})
 }
 
