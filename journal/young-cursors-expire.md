@@ -21,7 +21,7 @@ For moves, each replica reports its first entry and its first retained one, and 
 | Remove the replica, and only delay its erasure | A reader would have to search all nodes, and a drain would wait just as long |
 
 So it stops before it adds the replacement, and all shards wait together. The first version also held back the exchange once a replacement existed, and so kept six voters for minutes after a `recover`. A consumer that never advances would renew the wait without end, so the controller ends it after 10.5 minutes.
-A shard that lacks a replica never waits. Only feeds count: when every reader did, a `node remove` waited five minutes after a finished export.
+A shard that needs a repair never waits. At first one missed poll counted as that, and a second check expired a cursor with a restart of 5 s. Now only a dead, draining or replaced node does. Only feeds count: when every reader did, a `node remove` waited five minutes after a finished export.
 `node add` returns when only such waits remain, and `drain` and `remove` wait. Replacing fewer than all replicas of a shard normally waits for nothing.
 
 Tests: `TestStore_RetainsEachPositionForItsLeaseWhateverOtherReadersDo`, `TestFeed_RetainsACursorWhileOtherFeedsComeAndAdvance` and `TestFeed_KeepsItsCursorWhileAllReplicasMove`, with the mutations

@@ -135,7 +135,7 @@ func (b *batchBuilder) addErasure(shardID uint32, index uint64, erasure kv.Erasu
 		// No braces can enclose it, so it is the partition's only key.
 		hashTag = erasure.PartitionKey
 	}
-	if !bytes.HasPrefix(hashTag, b.prefix) && !(hasPartitionKey && bytes.Equal(keyspace.GetPartitionKey(b.prefix), erasure.PartitionKey)) {
+	if !bytes.HasPrefix(hashTag, b.prefix) && (!hasPartitionKey || !bytes.Equal(keyspace.GetPartitionKey(b.prefix), erasure.PartitionKey)) {
 		return
 	}
 	set := b.addChangeSet(shardID, index, erasure.ShardTime)

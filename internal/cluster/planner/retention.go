@@ -3,6 +3,8 @@ package planner
 import (
 	"slices"
 	"time"
+
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // A new replica starts from a snapshot, and lacks the earlier entries. So a move keeps the last published replica with the
@@ -27,13 +29,19 @@ func (r *ShardReport) listRetainingNodes(published []uint32) (nodeIDs []uint32) 
 	return nodeIDs
 }
 
+// mayReturn reports whether nothing replaces a member while its node is down.
+func mayReturn(topology *nodev1.Topology, member *nodev1.Member) bool {
+	descriptor := FindNode(topology, member.NodeId)
+	return descriptor != nil && descriptor.State == nodev1.NodeDescriptor_STATE_ACTIVE && descriptor.StoreId == member.StoreId
+}
+
 // AwaitsReaders reports whether the move from published to target waits for the retention to end. It stops before it adds the last
 // retaining replica's replacement, or before a lower replica count drops it. It never waits with an extra voter, which can raise the
-// quorum, so a replacement that was already added takes over. A shard that lacks a replica does not wait.
-func (r *ShardReport) AwaitsReaders(published, target []uint32) bool {
+// quorum, so a replacement that was already added takes over. A shard that needs a repair does not wait.
+func (r *ShardReport) AwaitsReaders(topology *nodev1.Topology, published, target []uint32) bool {
 	lacksVoter := func(nodeID uint32) bool {
 		member := FindMember(r.Membership, nodeID)
-		return member == nil || member.Learner || r.FindReplica(member) == nil
+		return member == nil || member.Learner || r.FindReplica(member) == nil && !mayReturn(topology, member)
 	}
 	retainingIDs := r.listRetainingNodes(published)
 	isLeaving := len(retainingIDs) > 0 && !slices.ContainsFunc(retainingIDs, func(nodeID uint32) bool { return slices.Contains(target, nodeID) })
@@ -49,7 +57,13 @@ func (p *Planner) retainsSurplusReplicas(id uint32) bool {
 func (p *Planner) trackReaderWaits(now time.Time) {
 	for id := range p.shards {
 		shard, target := &p.shards[id], p.plan.Targets[uint32(id)]
-		shard.awaitsReaders = target != nil && shard.report.AwaitsReaders(p.plan.Topology.Shards[id].NodeIds, target.NodeIds)
+		// The retaining replica reports nothing while its node restarts.
+		isRestarting := func(member *nodev1.Member) bool {
+			return shard.report.FindReplica(member) == nil && mayReturn(p.plan.Topology, member) && !p.isGone(shard, member)
+		}
+		published := p.plan.Topology.Shards[id].NodeIds
+		shard.awaitsReaders = target != nil && p.hasVoters(shard, published) && (shard.report.AwaitsReaders(p.plan.Topology, published, target.NodeIds) ||
+			shard.awaitsReaders && slices.ContainsFunc(shard.membership.GetMembers(), isRestarting))
 		if target == nil {
 			shard.readerWaitTime = time.Time{}
 		} else if shard.awaitsReaders && shard.readerWaitTime.IsZero() {

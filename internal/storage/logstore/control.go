@@ -72,7 +72,7 @@ func encodeControl(c *control, generation uint64) []byte {
 		}
 		fields = binary.AppendUvarint(binary.LittleEndian.AppendUint64(fields, boot.BootID), boot.Offset)
 	}
-	fields = append(fields, byte(c.tailLoss), byte(c.readerKind))
+	copy(block[len(fields):], []byte{byte(c.tailLoss), byte(c.readerKind)})
 	binary.LittleEndian.PutUint32(block, disk.UpdateChecksum(0, block[4:]))
 	return block
 }

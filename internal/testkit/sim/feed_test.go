@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -351,6 +352,18 @@ func TestFeed_RetainsACursorWhileOtherFeedsComeAndAdvance(t *testing.T) {
 	})
 }
 
+// restartActiveReplicas stops each node of testedShard but those of drainedIDs for a few polls of the controller.
+func (s *simulation) restartActiveReplicas(admin *cluster.Client, drainedIDs []uint32) {
+	for _, member := range admin.TakeSurvey(s.ctx).Shards[testedShard].Membership.Members {
+		if !slices.Contains(drainedIDs, member.NodeId) {
+			s.nodes[member.NodeId-1].crashProcess(simdisk.ProcessCrash)
+			time.Sleep(10 * time.Second)
+			s.nodes[member.NodeId-1].startProcess()
+			time.Sleep(10 * time.Second)
+		}
+	}
+}
+
 func TestFeed_KeepsItsCursorWhileAllReplicasMove(t *testing.T) {
 	for name, renewsCursor := range map[string]bool{"stopped consumer": false, "consumer that never advances": true} {
 		t.Run(name, func(t *testing.T) {
@@ -367,6 +380,7 @@ func TestFeed_KeepsItsCursorWhileAllReplicasMove(t *testing.T) {
 				}))
 				require.NoError(s.t, admin.WaitForProgress(s.newAdminContext(), cluster.Progress.AwaitsOnlyReaders))
 				require.Len(s.t, admin.TakeSurvey(s.ctx).Shards[testedShard].Membership.Members, 3, "the waiting shard has no extra voter")
+				s.restartActiveReplicas(admin, drained.NodeIds)
 				require.NoError(s.t, s.readFeedUntilCut(replica, client.FeedOptions{}))
 				require.Equal(s.t, 1, replica.ChangeCount)
 
