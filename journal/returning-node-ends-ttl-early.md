@@ -26,6 +26,9 @@ A new field of the status carries it, because the absence of the old one proves 
 
 **What failed.** The first version let reports from before a step confirm the time after it. The new simulation found that in 2 of 20 seeds.
 
+A second check then lost 28 of 60 records in the shards that nodes of `992f56b7` led, because those took an upgraded survivor's status for a confirmation. Below format version 6, a status for a peer
+therefore always has `awaits_accept_clock`. A survivor that itself runs `992f56b7` still misleads the other nodes of that release.
+
 **Cost.** If at most half of the nodes have started, one wall clock that is ahead lengthens the TTLs of all. `status` names only the waiting nodes whose wall clock differs.
 
 **What remains.** While every running node has booted with the time of its stop, nothing shows the outage, and TTLs start at that time.

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/storage/marker"
 	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -122,6 +123,17 @@ func (s *store) addClockStatus(status *nodev1.NodeStatus) {
 	if readings := clusterClock.GetReadings(); readings != nil {
 		status.ClusterTimeMs, status.LatestClockMs = uint64(max(now+readings.Offset, 0)), now+readings.Latest
 		status.AwaitsAcceptClock, status.IsClusterTimeConfirmed = readings.AwaitsAcceptance, !readings.AwaitsAcceptance
+	}
+}
+
+// confirmationFormatVersion is the first format version in which all nodes read NodeStatus.IsClusterTimeConfirmed.
+const confirmationFormatVersion = 6
+
+// withholdConfirmation changes a status for a peer. An earlier release takes an unset AwaitsAcceptClock for a
+// confirmation of its own time, whatever time the status has.
+func withholdConfirmation(status *nodev1.NodeStatus, topology *nodev1.Topology) {
+	if status.ClusterTimeMs != 0 && format.GetVersion(topology) < confirmationFormatVersion {
+		status.AwaitsAcceptClock = true
 	}
 }
 

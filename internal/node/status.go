@@ -17,7 +17,11 @@ func (v *service) GetStatus(ctx context.Context, request *nodev1.GetStatusReques
 			return nil, err
 		}
 	}
-	return v.node.getStatus(ctx, !request.OmitReplicas)
+	status, err := v.node.getStatus(ctx, !request.OmitReplicas)
+	if err == nil && request.OmitReplicas {
+		withholdConfirmation(status, v.node.LoadTopology())
+	}
+	return status, err
 }
 
 func (n *Node) getStatus(ctx context.Context, includeReplicas bool) (*nodev1.NodeStatus, error) {
