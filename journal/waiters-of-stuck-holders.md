@@ -26,7 +26,7 @@ positions: a request still runs only while no claim conflicts.
 | A query has failed (chosen) | It takes up to 1.25 s, during which waiters still delay others. An attempt that waits for a third shard is not stuck, but ends within its own timeout |
 
 A second independent check showed that a read of several shards still waited with the locks of its other parts, and blocked all payments to their keys. So a read also waits before its attempt,
-a part that meets a stuck holder is refused at once, and the home asks silent shards first.
+a part that meets a stuck holder is refused at once, and the home asks silent shards first. A third check found that the router still repeated such a refused step for a second. It now returns it, as a direct call does.
 
 A scan now takes its slot together with its view. The shard's limit of requests bounds the waiting ones.
 

@@ -105,6 +105,8 @@ type call struct {
 	hasSession bool
 	// isRepeatable is false for a write without identity.
 	isRepeatable bool
+	// isStep marks a step of a transaction, whose home decides about a repeat after a locked key.
+	isStep bool
 	// isUnknown is set while an attempt of a write may have taken effect.
 	isUnknown  bool
 	isFinished bool
@@ -133,7 +135,7 @@ func (a attempt) isCurrent() bool { return a.call.state.Load()/2 == a.number }
 func (r *Router) newCall(ctx context.Context, message *onelogv1.Request, done func(*onelogv1.Response), now time.Duration) *call {
 	c := &call{ctx: ctx, done: done, callerID: message.Id, startedAt: now, priorAgeMs: message.CallAgeMs, isRead: request.IsRead(message)}
 	c.acceptsFollower = request.GetConsistency(message) != onelogv1.Consistency_CONSISTENCY_LINEARIZABLE
-	c.isRepeatable = c.isRead || request.HasIdentity(message)
+	c.isRepeatable, c.isStep = c.isRead || request.HasIdentity(message), message.Step != nil
 	if deadline, ok := ctx.Deadline(); ok {
 		// A deadline without a monotonic reading counts from the present wall clock, which may have stepped since the start.
 		present := time.Now()

@@ -266,7 +266,7 @@ func (s *shard) retryCall(a attempt, source *link, response *onelogv1.Response, 
 	if response.Outcome != request.NotApplied && !c.isRead {
 		c.isUnknown, c.withdrawnCount = true, 0
 	}
-	if c.isUnknown && !c.isRepeatable {
+	if c.isUnknown && !c.isRepeatable || c.isStep && response.Error.Reason == request.ReasonKeyLocked {
 		return false
 	}
 	var hinted *link

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -61,4 +62,27 @@ func TestClient_KeepsRefusalReasonAfterItsRetries(t *testing.T) {
 			require.Equal(t, reason, failure.Reason)
 		})
 	}
+}
+
+// Each repeat of the step would keep the locks of the transaction's other parts.
+func TestSendCall_EndsAStepAtItsFirstKeyLocked(t *testing.T) {
+	runTest(t, func(t *testing.T, c *servertest.Cluster) {
+		for _, nodeID := range []uint32{1, 2} {
+			var attemptCount atomic.Int32
+			c.SetHandler(func(a servertest.Attempt) {
+				attemptCount.Add(1)
+				a.Reply(request.NewRefusal(0, request.NewRefusalError(request.ReasonKeyLocked, "mock refusal")))
+			})
+			c.PushLeader(1)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			responses := make(chan *onelogv1.Response, 1)
+			step := &onelogv1.Request{
+				Step: &onelogv1.Step{Type: request.Lock, AttemptId: 1}, Operations: []*onelogv1.Operation{{Type: request.Get, Key: servertest.FindKey(1)}},
+			}
+			c.Nodes[nodeID].SendCall(ctx, request.ClassParticipant, 1, step, func(response *onelogv1.Response) { responses <- response })
+			require.Equal(t, request.ReasonKeyLocked, (<-responses).Error.GetReason())
+			require.EqualValues(t, 1, attemptCount.Load(), "from node %d", nodeID)
+			cancel()
+		}
+	})
 }

@@ -63,7 +63,7 @@ func (s *Server) serveMesh(secured net.Conn, principal *security.Principal, prea
 
 // Reply implements node.Sink. An unknown outcome of a write is final, because the router could later report "not applied".
 func (c *shardCall) Reply(local *onelogv1.Response) {
-	if local.Error == nil || !shouldForward(c.message, local) || local.Outcome == request.Unknown && !request.IsRead(c.message) {
+	if local.Error == nil || local.Error.Reason == request.ReasonKeyLocked || !shouldForward(c.message, local) || local.Outcome == request.Unknown && !request.IsRead(c.message) {
 		c.done(local)
 		return
 	}
