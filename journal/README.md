@@ -83,7 +83,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | performance | [A node has more processors than event loops](spare-processors.md) | current |
 | recovery | [Recovery from a lost majority](recover.md) | current |
 | recovery | [`recover` no longer declares a silent node lost](smaller-recover.md) | current |
-| recovery | [`on_expiry` and presumed abort wait while the data may be incomplete](suspended-expiry.md) | current |
+| recovery | [`on_expiry` and presumed abort wait while the data may be incomplete](suspended-expiry.md) | superseded by [reconciliation-moves-money](reconciliation-moves-money.md) |
 | retries | [A retry that outlasts the retention](retry-deadline.md) | current |
 | retries | [Session responses that do not fit in memory](session-records.md) | current |
 | security | [Roles in certificates, checked at the first node](authorization.md) | current |
@@ -118,6 +118,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | transactions | [Steps travel in batches between workers, and a hot shard gets a leader of its own](direct-calls.md) | current |
 | transactions | [A transaction waits for its busy key before it holds another](reservations-of-busy-keys.md) | current |
 | transactions | [The home commits last, and only increments without a result share a counter](transactions-across-shards.md) | current |
+| upgrade | [Format version 6 ends the rolling upgrade from `9b471f3`](format-version-6.md) | current |
 | upgrade | [A rolling upgrade starts only from the previous release](one-upgrade-path.md) | current |
 
 ## Measurements
@@ -174,20 +175,30 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 
 | Area | Entry | Status |
 |---|---|---|
+| api | [An omitted or erased result read as an absent key, and two recipes gave wrong answers](omitted-results-and-recipes.md) | current |
+| backup | [An archive reported restore points that could not be restored](archive-confirms-its-storage.md) | current |
 | backup | [An archive records its end, and a manifest has one successor](archive-end-and-manifest-chain.md) | current |
+| backup | [The loss of a cluster lost far more than 5 s](archive-progress-is-a-restore-point.md) | current |
 | backup | [`backup`, `export` and `verify` failed although every shard served](commands-under-faults.md) | current |
 | backup | [An export had an expiry that no import accepts](export-beyond-year-9999.md) | current |
 | backup | [An import skipped the lines that a recovery had lost](import-across-recovery.md) | current |
 | backup | [An import resumed its first chunk after a recovery](import-first-chunk-across-recovery.md) | current |
 | backup | [An imported idempotency record crashed each leader](imported-result-crash.md) | current |
 | backup | [`export X` deleted an existing `X.lock`](lock-deletes-file.md) | current |
+| backup | [Requests to object storage hung or gave up](object-store-retries.md) | current |
+| backup | [A restore or an export did not do what it was told](restore-follows-its-arguments.md) | current |
 | backup | [Two restores of a backup with a future date reused versions](restore-of-a-future-backup.md) | current |
 | client | [A chunked PUT in HTTP/1.0 stored an empty value](chunked-http10-put.md) | current |
 | client | [Reused versions](reused-versions.md) | current |
 | client | [Requests that did not route around one fault](routing-around-one-link.md) | current |
 | client | [The Go client kept a draining stream that had become silent](silent-draining-stream.md) | current |
 | client | [The transfer example created and stranded money](transfer-example.md) | current |
+| clients | [The libraries' timeouts and limits failed under faults](libraries-disagree-on-timeouts.md) | current |
+| clients | [Libraries dropped arguments, and kept the caller's buffer](libraries-drop-arguments.md) | current |
+| clients | [Python's client hung at exit, after a fork and in a signal handler](python-waits-without-bound.md) | current |
+| clients | [A session crossed a fork or a certificate name](session-crosses-process-or-name.md) | current |
 | commands | [The server did not start in common environments](common-environments.md) | current |
+| commands | [CSV import stored a file's syntax, and rounded numbers, as data](csv-stores-file-syntax.md) | current |
 | commands | [Input that was silently misread](misread-input.md) | current |
 | commands | [A URL was taken for a local path](paths-are-local.md) | current |
 | commands | [A repeated flag replaced the first](repeated-flags.md) | current |
@@ -219,12 +230,16 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | damage | [The scrub missed damage in cached tables, and in those without records](scrub-misses-cached-damage.md) | current |
 | damage | [A damaged table of several shards blocked the check before an erasure](shared-table-blocks-check.md) | current |
 | damage | [A replica that is not loaded was no source of a repair](unloaded-repair-sources.md) | current |
+| damage | [Unreadable records in runs counted as absent](unreadable-is-not-absent.md) | current |
 | damage | [An unreadable copy of the MANIFEST stopped every start](unreadable-manifest-copy.md) | current |
 | damage | [The replay budget after a start with an unreadable state](unreadable-state-replay.md) | current |
 | damage | [A bad sector made a leader's keys unavailable](unreadable-tables.md) | current |
 | damage | [One shard's failed check delayed the reduction of all others](verification-blocks-other-shards.md) | current |
 | damage | [The check before an erasure missed damage that only a restart reads](verification-misses-cached-damage.md) | current |
 | damage | [A zeroed metadata file condemned the store](zeroed-metadata.md) | current |
+| feed | [The feed lacked what the manual's recipes need](feed-lacks-what-recipes-need.md) | current |
+| feed | [Consumers silently missed or repeated changes](feed-misses-or-repeats-changes.md) | current |
+| feed | [Cursors that were seconds old expired](young-cursors-expire.md) | current |
 | fleet | [`node add` succeeded before a new disk was adopted](add-succeeds-before-adoption.md) | current |
 | fleet | [One cut link blocked a repair](controller-relay.md) | current |
 | fleet | [With three replicas, one cut link blocked a rebuild](cut-link-blocks-rebuild.md) | current |
@@ -260,8 +275,10 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | identity | [One start with another store's `log/` or `tables/` destroyed a store](subdirectory-of-another-store.md) | current |
 | identity | [A rebuild erased a volume that only earlier releases had used](unlabeled-volume-erased.md) | superseded by [unlabeled-volumes-are-kept](unlabeled-volumes-are-kept.md) |
 | identity | [Nodes that restart in turn without their volumes](unmounted-volumes.md) | current |
+| import | [Imports lost or invented refunds](imports-lose-refunds.md) | current |
 | monitoring | [A fatal error hung on a full standard error](crash-output.md) | current |
 | monitoring | [A fatal error hung on a full socket](crash-relay.md) | current |
+| monitoring | [`status` said "Writes work" while every write was refused](headline-follows-leaders.md) | current |
 | monitoring | [Health checks passed while voters waited for snapshots](lagging-voter-health.md) | current |
 | monitoring | [A node that cannot forward stays ready](ready-without-forwarding.md) | current |
 | monitoring | [An older refresh overwrote the engine's statistics](stale-engine-stats.md) | current |
@@ -275,23 +292,28 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | overload | [Several stalled shards throttled their worker](stalled-shards.md) | current |
 | overload | [A throttled shard refused reads of expired records](throttled-expired-reads.md) | current |
 | overload | [A preferred leader never got its shard while all replicas were throttled](throttled-preferred-leader.md) | current |
+| overload | [Certificates with few roles could stall a node, lock out its clients or exhaust its memory](uncharged-and-partial-messages.md) | current |
 | overload | [An overload with gaps in its arrivals was never limited](uneven-overload.md) | current |
 | performance | [`bench` reported wrong answers on a correct, recovered cluster](bench-rejects-delayed-expiry.md) | current |
 | recovery | [`verify` removed a healthy replica after `recover`](checksum-of-replaced-replica.md) | current |
 | recovery | [A rebuilt node of an earlier release erased the kept stores](earlier-controller-erases-stores.md) | superseded by [one-upgrade-path](one-upgrade-path.md), [smaller-recover](smaller-recover.md) |
 | recovery | [An earlier recovery erased a later one](earlier-recovery-wins.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [The controller erased the only copy of acknowledged writes](fenced-writes-erased.md) | superseded by [smaller-recover](smaller-recover.md) |
+| recovery | [Nine empty starts of one node blocked `recover`](former-stores-block-recover.md) | current |
 | recovery | [A repeated recovery ignored two kinds of fenced store](ignored-fenced-stores.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [`inspect` called an intact store damaged after a crash during `recover`](inspect-compares-replaced-log.md) | current |
 | recovery | [An interrupted recovery lost later writes](interrupted-recover.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [The controller erased a named node with the last readable copy of a record](last-intact-replica-erased.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [Nodes that a recovery declared lost kept serving](lost-nodes.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [One shard without a copy prevented the recovery of all others](lost-shard-blocks-recover.md) | superseded by [smaller-recover](smaller-recover.md) |
+| recovery | [`trust-disks` and `restore` reused versions, and a backup took a lost replica](new-history-reuses-versions.md) | current |
 | recovery | [Intact data was unusable once only fenced stores remained](only-fenced-stores-remain.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [Three losses after recoveries on both sides of a partition](overlapping-recoveries.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [The plan of many recovered shards exceeded a record](plan-exceeds-record.md) | current |
 | recovery | [A rebuild erased the volumes of a lost store](rebuild-erases-lost-volumes.md) | current |
+| recovery | [The procedures after `restore` and `recover` created and destroyed money](reconciliation-moves-money.md) | current |
 | recovery | [Two errors of `recover` left the operator without a next step](recover-advice.md) | current |
+| recovery | [`recover` lost writes that its archive had](recover-loses-archived-writes.md) | current |
 | recovery | [`recover` and `restore` left a cluster that did not serve](recover-outages.md) | current |
 | recovery | [A recovery dropped a pending replica count](recover-replica-count.md) | current |
 | recovery | [An expired record returned after a recovery](recover-revives-expired-record.md) | current |
@@ -299,6 +321,8 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | recovery | [A repeated recovery guessed which history had writes](recovered-shard-histories.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [`node replace` succeeded for a kept store](replace-kept-store.md) | current |
 | recovery | [A second recovery reused record versions](second-recovery-reuses-versions.md) | current |
+| recovery | [`node set-address` let `recover` split a shard](set-address-lets-recover-split-shard.md) | current |
+| recovery | [`backup --from-survivors` ignored a survivor at a new address](survivor-at-a-new-address.md) | current |
 | recovery | [A recovery left an unreachable node unfenced](unnamed-unreachable-node.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [A repeated `recover` was refused after `node add`](unplaced-voters-block-recover.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [The controller erased a lost store that returned unreadable](unreadable-lost-store-erased.md) | current |
@@ -328,29 +352,38 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | retries | [A suspended node renewed a retry deadline too late](suspended-node-renews-late.md) | current |
 | retries | [A suspension before the first retry deadline applied a write again](suspension-before-first-deadline.md) | current |
 | retries | [A refused attempt counted as unknown](withdrawn-attempts.md) | current |
+| security | [A request could store or reveal something outside its certificate's prefixes](authorize-by-effect.md) | current |
 | security | [A step of the wall clocks refused every TLS connection](certificate-clock.md) | current |
+| security | [A damaged node did not learn a revocation](damaged-node-misses-revocation.md) | current |
 | security | [A failed lookup's error belongs to its own request](read-errors.md) | current |
 | security | [A certificate without a role could exhaust a node](roleless-callers.md) | current |
 | security | [Gaps in roles, the audit log and file modes](roles-and-modes.md) | current |
+| shard | [Expiries made entries that no follower could receive](entries-exceed-the-transport.md) | current |
 | space | [A drain ignores its timeout while a destination's disk is full](drain-to-full-disk.md) | current |
 | space | [After a full disk, a node panicked at every start](empty-state-after-full-disk.md) | current |
-| space | [Full disks stay full until an expiry bucket ends](expiry-bucket-delays-reclaim.md) | open |
+| space | [Full disks stay full until an expiry bucket ends](expiry-bucket-delays-reclaim.md) | superseded by [dead-bytes-are-measured](dead-bytes-are-measured.md) |
 | space | [A full disk lost the clock leads](full-disk-clock-leads.md) | current |
+| space | [A full volume of the log was not reported](full-log-volume.md) | current |
 | space | [An outage kept full disks full after their records had expired](outage-delays-reclaim.md) | current |
 | space | [A refused removal blocked the drain of full nodes](refused-removal-blocks-drain.md) | current |
 | space | [A removal ignored the leader's own full disk](removal-beside-full-leader.md) | current |
 | space | [Full disks had no exit](reserve-used-up.md) | current |
 | space | [A restart let a voter's removal pass beside full disks](restart-permits-removal-beside-full-disks.md) | current |
 | space | [A start failed on a disk that obsolete tables had filled](start-on-full-disk.md) | current |
+| storage | [Disks stayed full after deletions and expiries, and queue scans stayed slow](dead-bytes-are-measured.md) | current |
 | storage | [A start restored a frame that an earlier start had discarded](discarded-frame-restored.md) | current |
 | storage | [`replay_bytes` after an interrupted snapshot](interrupted-snapshot-replay-bytes.md) | current |
 | storage | [The log beyond its budgets](log-budget-excess.md) | current |
+| storage | [One lost write to a reused table file reverted balances on all replicas](lost-write-to-reused-table.md) | current |
 | storage | [Pebble at 84,000 tables](many-tables.md) | current |
+| storage | [One shard without a majority stopped the purge of all others](purge-waits-for-other-shard.md) | current |
 | storage | [A refused start changed the data directory](refused-start-changed-log.md) | current |
 | storage | [Elections and membership changes exceeded the replay budget](replay-budget-elections.md) | current |
 | storage | [Deletes leaked the metadata of tables](table-statistics-queue.md) | current |
 | storage | [A torn write of a padded value counted as a certain loss](torn-padded-values.md) | current |
+| testing | [The gate failed now and then on unchanged code](mutation-missed-by-a-compaction.md) | current |
 | time | [An aborted start invalidated the clock leads](aborted-start-clock-leads.md) | current |
+| time | [The first append after a step back was lost](append-before-a-rewind.md) | current |
 | time | [A clock that drifts behind shortened TTLs](drifting-clock-shortens-ttl.md) | superseded by [ttl-starts-at-latest-clock](ttl-starts-at-latest-clock.md) |
 | time | [TTLs ended early](early-expiry.md) | current |
 | time | [The expiry delay grew with each removed voter](expiry-delay-accumulates.md) | current |
@@ -358,6 +391,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | time | [A change of voters still shortened the TTLs of format versions 1 to 3](expiry-delay-omits-old-ttls.md) | current |
 | time | [A test of the first write after a rewind depended on its schedule](first-write-after-rewind.md) | current |
 | time | [Wrong clocks caused outages after they were corrected](first-write-after-step-back.md) | current |
+| time | [A hold was refunded early if its shard moved while it was an undecided part](intent-ttl-during-move.md) | current |
 | time | [A late clock sample lengthened all TTLs of a shard](late-sample-delays-expiry.md) | current |
 | time | [A recovery from an earlier release's backup ended a TTL early](old-backup-has-no-expiry-delay.md) | current |
 | time | [Clocks on both sides of cluster time shortened a TTL](opposite-clocks.md) | current |
@@ -365,11 +399,16 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | time | [A recovery shortened TTLs](recover-shortens-ttl.md) | current |
 | time | [The manual understated the margin of a TTL](reported-expiry-margin.md) | current |
 | time | [A restart of a majority shortened TTLs](restart-advances-clock.md) | current |
+| time | [A node that outlasted an outage made accept-clock delete live records](returning-node-ends-ttl-early.md) | current |
 | time | [A step back revived expired records on idle shards](revived-records.md) | current |
 | time | [The slew shortened TTLs](slew-shortens-ttl.md) | current |
 | time | [Reboots set cluster time back repeatedly](stale-clock-leads.md) | current |
 | time | [A record returned after a stale read had found it expired](stale-read-revival.md) | current |
+| time | [After a restart, some shards added 10 s to new TTLs](starting-voter-lengthens-ttl.md) | current |
 | time | [The wall clock of a starting node ended TTLs](starting-wall-clock.md) | current |
 | time | [One running node did not keep a large cluster's time](time-of-running-node.md) | current |
 | time | [An unreadable block of the clock leads stopped every start](unreadable-clock-leads.md) | current |
 | time | [A change of voters shortened TTLs](voter-change-shortens-ttl.md) | current |
+| transactions | [A decline saw half of another transaction](decline-at-one-instant.md) | current |
+| transactions | [A stale read omitted acknowledged credits for as long as a partition lasted](stale-read-old-intent.md) | current |
+| transactions | [Requests that waited for a failed shard stopped healthy keys](waiters-of-stuck-holders.md) | current |
