@@ -22,12 +22,16 @@ func TestTrustDisks_BeginsAHistoryAsARecoveryDoes(t *testing.T) {
 		s.createWorkload()
 		key, holdKey := s.getKey(testedShard, "key"), s.getKey(testedShard, "hold")
 		hold := newPut(holdKey, "held")
-		hold.Operations[0].TtlMs = 10_000
+		hold.Operations[0].TtlMs = 40_000
 		require.Nil(s.t, request.SetOnExpiry(hold.Operations[0], []*onelogv1.Operation{{Type: request.Put, Key: holdKey, Value: []byte("refunded")}}))
 		s.applyRequest(hold)
 		time.Sleep(time.Second)
 		oldDisks := []*simdisk.Disk{s.nodes[0].getDisk().Clone(), s.nodes[1].getDisk().Clone()}
+		// The third node stores the positions of a boot that the old disks lack.
+		s.crashNodes(simdisk.ProcessCrash, s.nodes...)
+		s.startNodes()
 		s.applyRequest(newPut(holdKey, "captured"))
+		time.Sleep(time.Second)
 		lostVersion := s.applyRequest(newPut(key, "lost")).Results[0].Version
 
 		s.crashNodes(simdisk.PowerLoss, s.nodes...)
