@@ -163,8 +163,21 @@ func TestExternalStatusPage_KeepsScrollPositionsAndSelections(t *testing.T) {
 	require.NoError(t, nodes.Restart(3))
 	tab.waitForText("#nodes tbody", `^1\s.*\n2\s.*\n3\s.*$`)
 	tab.requireTrue(`document.querySelector("#nodes").scrollLeft === 200 && getSelection().toString() === selectedText`)
+	const decoration = `getComputedStyle(document.querySelector("time")).textDecorationLine`
+	tab.waitForExpression(decoration + ` === "line-through"`)
 	tab.requireTrue(`{ getSelection().empty(); return true }`)
 	tab.waitForExpression(`document.querySelector("time").innerText !== selectedText`)
+	tab.requireTrue(decoration + ` === "none"`)
+}
+
+func TestExternalStatusPage_IsGrayUntilAReturningTabHasRefreshed(t *testing.T) {
+	t.Parallel()
+	nodes := clustertest.Start(t, devcluster.Options{NodeCount: 3, ShardCount: 4})
+	tab := openStatusPage(t, nodes, 1)
+	tab.waitForVerdict(nodes, cluster.SeverityOK, healthyPattern)
+	const filter = `getComputedStyle(document.querySelector("#verdict")).filter`
+	tab.requireTrue(`{ document.dispatchEvent(new Event("visibilitychange")); return ` + filter + ` === "grayscale(1)" }`)
+	tab.waitForExpression(filter + ` === "none"`)
 }
 
 func TestExternalStatusPage_TurnsRedWhenWritesFillARealFileSystem(t *testing.T) {

@@ -17,6 +17,8 @@ const (
 	linkedNodeCount = 5
 	// hotFactor is the multiple of the mean request rate above which a shard is hot.
 	hotFactor = 4
+	// A hot shard also has over minHotRequestCount requests in the interval. Uniform random keys exceed both limits with a probability below 1e-7.
+	minHotRequestCount = 20
 )
 
 // rates are successful requests per second.
@@ -177,7 +179,7 @@ func (v *view) groupShards() {
 	counts := map[cluster.ShardState]int{}
 	for id := range v.Shards {
 		shard := &v.Shards[id]
-		shard.IsHot = shard.getTotal() > hotFactor*v.getTotal()/float64(v.Status.ShardCount)
+		shard.IsHot = shard.getTotal() > max(hotFactor*v.getTotal()/float64(v.Status.ShardCount), minHotRequestCount/v.Interval.Seconds())
 		counts[shard.State]++
 	}
 	for _, state := range cluster.ListShardStates() {

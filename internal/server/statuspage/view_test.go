@@ -2,6 +2,7 @@ package statuspage
 
 import (
 	"errors"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -52,6 +53,26 @@ func TestView_ComputesRatesWhenNodesRestartAndReturn(t *testing.T) {
 	require.Equal(t, "≤ 1 ms", formatPercentile(v.WriteLatency, 98))
 	require.Equal(t, "≤ 2 ms", formatPercentile(v.WriteLatency, 99))
 	require.Equal(t, "–", formatPercentile(v.ReadLatency, 99))
+}
+
+func TestView_MarksNoShardAsHotUnderAUniformLoad(t *testing.T) {
+	const shardCount = 1500
+	for _, writeCount := range []int{150, 1500, 7500, 150_000} {
+		v := &view{Status: &cluster.Status{ShardCount: shardCount}, Interval: time.Second, Shards: make([]shardView, 1+shardCount)}
+		addWrites := func(shardID int, count float64) {
+			v.Shards[shardID].WriteRate += count
+			v.WriteRate += count
+		}
+		random := rand.New(rand.NewPCG(1, 0))
+		for range writeCount {
+			addWrites(1+random.IntN(shardCount), 1)
+		}
+		addWrites(7, float64(writeCount/4))
+		v.groupShards()
+		for id, shard := range v.Shards {
+			require.Equal(t, id == 7, shard.IsHot, "shard %d with writeCount %d", id, writeCount)
+		}
+	}
 }
 
 func TestPage_ListsASlowNodeFirstWithItsReason(t *testing.T) {

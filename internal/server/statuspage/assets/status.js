@@ -13,11 +13,14 @@ function isSelected(node) {
 }
 
 // Makes node equal to model. It keeps the elements, which hold the scroll positions and the focus.
-// Selected text keeps its value until the selection ends, except in the verdict.
+// Selected text keeps its value until the selection ends, except in the verdict, and is struck out once that value is outdated.
 function updateNode(node, model) {
   if (node.nodeType !== Node.ELEMENT_NODE) {
     if (node.data !== model.data && (!isSelected(node) || node.parentNode.id === "verdict")) {
       node.data = model.data;
+    } else if (node.data.trim() !== model.data.trim()) {
+      // The next update of the parent removes this attribute, because its model lacks it.
+      node.parentNode.setAttribute("data-outdated", "");
     }
     return;
   }
@@ -77,6 +80,7 @@ async function refreshPage() {
     updateNode(document.querySelector("main"), page.querySelector("main"));
     document.title = page.title;
     setStale(false);
+    document.body.classList.remove("resumed");
   } catch {
     setStale(true);
   }
@@ -89,4 +93,6 @@ function scheduleRefresh() {
   setTimeout(() => requestAnimationFrame(refreshPage), refreshIntervalMs);
 }
 
+// The content of a tab that becomes visible can have any age, so it is gray until the next refresh.
+document.addEventListener("visibilitychange", () => document.body.classList.add("resumed"));
 scheduleRefresh();
