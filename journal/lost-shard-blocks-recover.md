@@ -1,7 +1,7 @@
 ---
 kind: bug
 area: recovery
-status: open
+status: current
 ---
 # One shard without a copy prevented the recovery of all others
 

@@ -1,7 +1,7 @@
 ---
 kind: bug
 area: consensus
-status: open
+status: current
 ---
 # A cluster of one node waits for a node that has never voted
 

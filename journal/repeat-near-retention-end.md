@@ -1,9 +1,9 @@
 ---
 kind: bug
 area: retries
-status: open
+status: current
 ---
-# A repeat shortly before the end of its retention ended as unknown (open)
+# A repeat shortly before the end of its retention ended as unknown
 
 **Found by** a checker that a model wrote, in a history of 704,553 calls on 45 nodes with 1,500 shards. It was that run's only report.
 

@@ -1,7 +1,7 @@
 ---
 kind: bug
 area: recovery
-status: open
+status: current
 ---
 # A repeated `recover` was refused after `node add`
 

@@ -1,9 +1,9 @@
 ---
 kind: bug
 area: recovery
-status: open
+status: current
 ---
-# Writes during a repeated recovery leave a shard short of replicas (open)
+# Writes during a repeated recovery leave a shard short of replicas
 
 **Found by** an independent check by a model, on real processes.
 
