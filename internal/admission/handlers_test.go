@@ -7,10 +7,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// countHeld returns how many of the next requests are refused. It sends no probe.
-func countHeld(t *testing.T, q *HandlerQueue, requestCount int) (heldCount int) {
+// countHeld returns how many of the next 1,000 requests are refused. It sends no probe.
+func countHeld(t *testing.T, q *HandlerQueue) (heldCount int) {
 	q.nextProbeAt.Store(isProbing)
-	for range requestCount {
+	for range 1000 {
 		if holdTime := q.AdmitRequest(); holdTime != 0 {
 			require.Less(t, holdTime, time.Second)
 			heldCount++
@@ -44,7 +44,7 @@ func TestHandlerQueue_RefusesOnlyTheExcessOfALastingQueue(t *testing.T) {
 	} {
 		q := &HandlerQueue{getUtilization: func() float64 { return test.utilization }}
 		recordRounds(q, test.probeDelay, test.handlerTime, test.queueLength, test.roundCount)
-		require.Equal(t, test.expectedCount, countHeld(t, q, 1000), name)
+		require.Equal(t, test.expectedCount, countHeld(t, q), name)
 	}
 }
 
@@ -52,23 +52,23 @@ func TestHandlerQueue_ContinuesRefusalsUntilDelayIs25ms(t *testing.T) {
 	for delay, expectsRefusals := range map[time.Duration]bool{15 * time.Millisecond: false, 25 * time.Millisecond: false, 30 * time.Millisecond: true, 60 * time.Millisecond: true} {
 		q := &HandlerQueue{getUtilization: getFullUtilization}
 		recordRounds(q, 100*time.Millisecond, 0, 800, lastingRoundCount)
-		require.Positive(t, countHeld(t, q, 1000))
+		require.Positive(t, countHeld(t, q))
 		recordRounds(q, delay, 0, 800, 1)
-		require.Equal(t, expectsRefusals, countHeld(t, q, 1000) > 0, "delay %s", delay)
+		require.Equal(t, expectsRefusals, countHeld(t, q) > 0, "delay %s", delay)
 	}
 }
 
 func TestHandlerQueue_RefusesNothingAtLastingDelayOf15ms(t *testing.T) {
 	q := &HandlerQueue{getUtilization: getFullUtilization}
 	recordRounds(q, 15*time.Millisecond, 0, 800, 100)
-	require.Zero(t, countHeld(t, q, 1000))
+	require.Zero(t, countHeld(t, q))
 }
 
 // The required count is 300. See docs/reference/known-issues.md.
 func TestExpectedFailure_HandlerQueueRefusesAtLastingDelayOf60ms(t *testing.T) {
 	q := &HandlerQueue{getUtilization: getFullUtilization}
 	recordRounds(q, 60*time.Millisecond, 0, 800, lastingRoundCount)
-	require.Zero(t, countHeld(t, q, 1000), "the queue refuses requests: require 300 refusals, and rename this test")
+	require.Zero(t, countHeld(t, q), "the queue refuses requests: require 300 refusals, and rename this test")
 }
 
 func getFullUtilization() float64 { return 1 }
