@@ -32,6 +32,9 @@ A later check by a model found that a missing node, when it returned with its da
 since. A trusted store now records the peers that were connected, and only refuses any other one with such a proof. Ignoring the proof was rejected, because it may
 also be of a later rollback. A refused peer completes no handshake, so it counts toward no majority.
 
+That list first never grew, which a third check showed to be a regression: after one harmless `trust-disks`, a store ignored every peer that had been missing, for good. A later old disk was never
+rebuilt, and two of them voted and lost writes. Each peer now joins the list with its next connection. A rollback to a copy from between the trust and that connection is still only refused by that peer.
+
 **Cost.** Format version 6. No node can tell a harmless `trust-disks` from a lossy one, so each one needs `resume`, ends the feed's cursors, and makes an archive copy
 those shards again. Afterwards a term takes 9 bytes in each entry instead of 4. After any of the three commands, a version takes 9 bytes instead of 6 to 8.
 

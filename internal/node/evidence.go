@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -61,25 +60,6 @@ func (s *store) getLogPosition() *nodev1.LogPosition {
 	return &nodev1.LogPosition{BootNumber: position.BootNumber, BootId: position.BootID, Offset: position.Offset}
 }
 
-// recordTrust stores the peers that have had a handshake, and so have seen no position that the log lacks.
-func (s *store) recordTrust() error {
-	var witnessStoreIDs []uint64
-	for _, descriptor := range s.node.LoadTopology().Nodes {
-		if descriptor.Id != s.identity.NodeId {
-			witnessStoreIDs = append(witnessStoreIDs, s.transport.GetPeer(descriptor.Id).GetLiveStoreID())
-		}
-	}
-	return s.node.directory.WriteTrust(witnessStoreIDs)
-}
-
-// handleOldDisk follows the refusal of a peer that has seen a position which the log lacks. If an operator has trusted the
-// store without that peer, the position may be among the losses that were accepted, and the store has the only later writes.
-func (s *store) handleOldDisk(peerStoreID uint64, err error) {
-	if !s.node.directory.WasTrustedWithout(peerStoreID) {
-		s.reportDamage(err)
-	}
-}
-
 // getEpochTime returns the zero time for a shard without epochs.
 func (s *store) getEpochTime(shardID uint32) time.Time {
 	if shardID == keyspace.MetadataShard || format.GetVersion(s.node.LoadTopology()) < format.EpochVersion {
@@ -93,11 +73,7 @@ func (v *service) TrustDisk(ctx context.Context, request *nodev1.TrustDiskReques
 		if request.StoreId != s.identity.StoreId {
 			return nil, fmt.Errorf("%w: the request names store %016x, but the node has store %016x", consensus.ErrRefused, request.StoreId, s.identity.StoreId)
 		}
-		if !s.isTrusting.CompareAndSwap(false, true) {
-			return nil, errors.New("another call is trusting the disk")
-		}
-		defer s.isTrusting.Store(false)
-		if err := s.recordTrust(); err != nil {
+		if err := s.recordTrust(ctx); err != nil {
 			return nil, fmt.Errorf("record the trust: %w", err)
 		}
 		for _, w := range s.workers {

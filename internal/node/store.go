@@ -24,6 +24,7 @@ import (
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/storage/recordcache"
 	"github.com/dorellpay/onelog/internal/transport"
+	"github.com/dorellpay/onelog/internal/wakeup"
 	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -33,8 +34,7 @@ var errStoreClosed = errors.New("the store is closed")
 
 // store is an open log and engine, with the workers and connections that use them.
 type store struct {
-	// isTrusting serializes the calls of TrustDisk.
-	isTrusting atomic.Bool
+	witnesses witnessList
 
 	node       *Node
 	config     *Config
@@ -116,6 +116,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	s.isNew = n.createdStoreID.Swap(0) == identity.StoreId
 	s.readers = health.NewReaders(readerCount, scannerCount, func() (int, int) { return len(s.readJobs), len(s.scanJobs) })
 	s.space.initialize()
+	s.witnesses.initialize()
 	s.topologyQueries.initialize()
 	s.checksums.initialize(cmp.Or(n.config.ChecksumRate, defaultChecksumRate))
 	for index := range n.config.WorkerCount {
@@ -143,6 +144,7 @@ func openStore(n *Node, identity *nodev1.Identity) (*store, error) {
 	s.startJob(s.monitorSpace)
 	s.startJob(func() { s.repairs.Run(s.ctx) })
 	s.startJob(s.clearTailLoss)
+	s.startJob(s.trackWitnesses)
 	s.startJob(func() { s.purger.Run(s.ctx) })
 	for _, w := range s.workers {
 		s.jobs.Go(w.run)
@@ -216,6 +218,7 @@ func (s *store) openFiles() (err error) {
 			s.node.isAddressConfirmed.Store(true)
 			if up {
 				s.queryTopology(peer.GetNodeID())
+				wakeup.Signal(s.witnesses.wake)
 			}
 			s.postToAll(func(w *worker) { w.handlePeerChange(peer.GetNodeID(), up) })
 		},

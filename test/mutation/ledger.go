@@ -7,7 +7,7 @@ var ledgerMutations = []mutation{
 	{
 		name:         "export_ignores_decisions",
 		replacements: []replacement{{"internal/kv/cut.go", "if c.IsCommitted(intent) {", "if false {"}},
-		tests:        []testName{{"test/process", "TestTransfers_BalanceInExportsAndBackupsUnderKillsAndPauses"}},
+		tests:        []testName{{"internal/kv", "TestCut_CommitsExactlyTheDecidedIntentsAndCompletesErasures"}},
 	},
 	{
 		name:         "export_commits_undecided_intents",

@@ -21,8 +21,13 @@ var recoveryMutations = []mutation{
 	},
 	{
 		name:         "returning_node_condemns_trusted_store",
-		replacements: []replacement{{"internal/node/evidence.go", "if !s.node.directory.WasTrustedWithout(peerStoreID) {", "if true {"}},
+		replacements: []replacement{{"internal/node/trust.go", "err != nil || slices.Contains(witnesses, peerStoreID) {", "err != nil || len(witnesses) >= 0 {"}},
 		tests:        []testName{nameSimulationTest("TestTrustDisks_BeginsAHistoryAsARecoveryDoes")},
+	},
+	{
+		name:         "trust_ignores_later_witness",
+		replacements: []replacement{{"internal/node/trust.go", "if len(added) == 0 {", "if true {"}},
+		tests:        []testName{nameSimulationTest("TestTrustDisks_ExcusesNoLaterRollback")},
 	},
 	{
 		name:         "silent_voter_counts_as_lost",

@@ -46,7 +46,7 @@ const (
 	StoredTimeName = "cluster-time"
 	// PurgeName holds the progress of package purge.
 	PurgeName = "purge"
-	// trustName lists the stores to which this one was connected when an operator last trusted it.
+	// trustName lists the stores to which this one has been connected since an operator last trusted it.
 	trustName = "trusted"
 	// discardName exists while a store is being created or erased. A start that
 	// finds it deletes the store, which makes both steps atomic. It lists the store IDs that may be erased.

@@ -2,14 +2,13 @@ package datadir
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/dorellpay/onelog/internal/storage/disk"
 )
 
 const storeIDSize = 8
 
-// WriteTrust records that an operator has trusted the store while it was connected to witnessStoreIDs.
+// WriteTrust records that an operator has trusted the store, and which stores it has been connected to since.
 func (d Directory) WriteTrust(witnessStoreIDs []uint64) error {
 	var payload []byte
 	for _, storeID := range witnessStoreIDs {
@@ -18,13 +17,11 @@ func (d Directory) WriteTrust(witnessStoreIDs []uint64) error {
 	return d.writeFile(trustName, payload)
 }
 
-// WasTrustedWithout reports whether the store was last trusted without a connection to peerStoreID.
-func (d Directory) WasTrustedWithout(peerStoreID uint64) bool {
+// ReadTrust returns the store IDs of WriteTrust, or os.ErrNotExist if the store was never trusted.
+func (d Directory) ReadTrust() (witnessStoreIDs []uint64, _ error) {
 	payload, err := disk.ReadFile(d.fs, d.JoinPath(trustName), fileFormatVersion)
-	for encoded := range slices.Chunk(payload, storeIDSize) {
-		if len(encoded) == storeIDSize && binary.LittleEndian.Uint64(encoded) == peerStoreID {
-			return false
-		}
+	for ; len(payload) >= storeIDSize; payload = payload[storeIDSize:] {
+		witnessStoreIDs = append(witnessStoreIDs, binary.LittleEndian.Uint64(payload))
 	}
-	return err == nil
+	return witnessStoreIDs, err
 }

@@ -92,3 +92,38 @@ func TestWriteSnapshot_RefusesAReplicaWithAnotherTermAtThePosition(t *testing.T)
 		require.ErrorContains(s.t, writeSnapshot(position), "lacks the entry")
 	})
 }
+
+// The trust loses nothing, and only the node that it has missed sees the positions that the old disk lacks.
+func TestTrustDisks_ExcusesNoLaterRollback(t *testing.T) {
+	options := newOptions()
+	options.nodeCount, options.replicaCount = 3, 3
+	runIdleCluster(t, options, func(s *simulation) {
+		s.createWorkload()
+		trusted, other, key := s.nodes[0], s.nodes[1], s.getKey(testedShard, "key")
+		s.crashNodes(simdisk.PowerLoss, s.nodes...)
+		s.monitor.allowRecovery(s.nodes...)
+		trusted.startProcess()
+		other.startProcess()
+		time.Sleep(3 * time.Second)
+		require.NoError(s.t, s.trustDisksUntilLed(append(s.listDataShards(), keyspace.MetadataShard)...))
+		s.startNodes()
+		s.waitUntilHealthy()
+		time.Sleep(time.Second)
+
+		storeID := trusted.requireStatus().Node.StoreId
+		s.crashNodes(simdisk.ProcessCrash, trusted, other)
+		oldDisk := trusted.getDisk().Clone()
+		trusted.startProcess()
+		s.applyRequest(newPut(key, "later"))
+		time.Sleep(time.Second)
+		s.crashNodes(simdisk.PowerLoss, trusted)
+		trusted.replaceDisk(oldDisk)
+		trusted.startProcess()
+		time.Sleep(5 * time.Second)
+		require.Equal(s.t, nodev1.NodeStatus_STATE_DAMAGED, trusted.requireStatus().State)
+		other.startProcess()
+		s.waitUntilHealthy()
+		require.NotEqual(s.t, storeID, trusted.requireStatus().Node.StoreId)
+		require.Equal(s.t, "later", s.readValue(key))
+	})
+}
