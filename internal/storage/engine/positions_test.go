@@ -4,11 +4,15 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -19,12 +23,15 @@ func TestPositions_DescribeOnlyCompleteTablesOfTheirReplica(t *testing.T) {
 		installed           *nodev1.AppliedState
 		isSalvaged, isKnown bool
 		losesWrite          bool
-		skippedBootCount    uint64
+		// failsLateWrites fails the writes of the positions once the installation has changed the tables.
+		failsLateWrites  bool
+		skippedBootCount uint64
 	}{
 		"unchanged":       {isKnown: true},
 		"repaired":        {installed: &nodev1.AppliedState{ReplicaId: replicaID, Index: flushedIndex}, isKnown: true},
 		"replaced":        {installed: &nodev1.AppliedState{ReplicaId: replicaID + 1, Index: flushedIndex}},
 		"erased":          {installed: &nodev1.AppliedState{ReplicaId: replicaID, Erased: true}},
+		"interrupted":     {installed: &nodev1.AppliedState{ReplicaId: replicaID, Erased: true}, failsLateWrites: true},
 		"salvaged":        {isSalvaged: true},
 		"lost_write":      {isSalvaged: true, losesWrite: true},
 		"earlier_release": {skippedBootCount: 1},
@@ -37,6 +44,16 @@ func TestPositions_DescribeOnlyCompleteTablesOfTheirReplica(t *testing.T) {
 			d.LoadPositions(1)
 			require.NoError(t, d.Flush(t.Context(), []FlushRequest{{Span: span, State: &nodev1.AppliedState{ReplicaId: replicaID, Index: flushedIndex}}}))
 			require.NoError(t, d.StorePositions())
+			synctest.Wait()
+			var hasChangedTables atomic.Bool
+			d.device.SetHook(func(operation simdisk.Operation) error {
+				if strings.Contains(operation.Path, "MANIFEST") {
+					hasChangedTables.Store(true)
+				} else if test.failsLateWrites && hasChangedTables.Load() && operation.Path == getPositionsPath(&d.options) {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
 			if test.installed != nil {
 				require.NoError(t, d.NewInstaller(span).Commit(t.Context(), test.installed))
 			} else if test.isSalvaged {
