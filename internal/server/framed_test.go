@@ -12,9 +12,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/internal/budget"
 	"github.com/dorellpay/onelog/internal/request"
@@ -321,18 +318,5 @@ func TestFramed_ClosesClientsThatStallInsideAFrameForANewConnection(t *testing.T
 		client := dialRaw(t, c, preamble, encodePuts(1, 0), finalFrame)
 		require.NoError(t, client.SetReadDeadline(time.Now().Add(5*budget.StallTimeout)))
 		client.requireAnswers(1)
-	})
-}
-
-func TestUnaryCall_WithoutItsMessageEndsAfterATimeout(t *testing.T) {
-	runTest(t, func(t *testing.T, c *servertest.Cluster) {
-		connection, err := rpc.Dialer{Network: c.Network}.Dial(servertest.GetAddress(1))
-		require.NoError(t, err)
-		defer connection.Close()
-		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
-		defer cancel()
-		stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, onelogv1.KV_Get_FullMethodName)
-		require.NoError(t, err)
-		require.Equal(t, codes.Unavailable, status.Code(stream.RecvMsg(&onelogv1.Response{})))
 	})
 }

@@ -106,7 +106,11 @@ func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *gr
 	if !isPublicMethod(info.FullMethod) {
 		return s.runPrivileged(stream.Context(), info.FullMethod, func() (any, error) {
 			if !getPrincipal(stream.Context()).IsPrivileged() {
-				charged := s.newChargedStream(stream, maxBackupMessageSize)
+				if !s.backupCallBytes.TryAcquire(streamOverhead) {
+					return nil, memoryError{errTooManyCalls}
+				}
+				defer s.backupCallBytes.Release(streamOverhead)
+				charged := s.newChargedStream(stream, maxBackupMessageSize, true)
 				defer charged.releaseMessage()
 				stream = charged
 			}
@@ -137,7 +141,7 @@ func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *gr
 	if info.FullMethod == onelogv1.Feed_ReadChanges_FullMethodName {
 		maxSize = 0
 	}
-	charged := s.newChargedStream(stream, maxSize)
+	charged := s.newChargedStream(stream, maxSize, false)
 	defer charged.releaseMessage()
 	return handler(service, charged)
 }

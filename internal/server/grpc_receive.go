@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -49,21 +50,23 @@ type messageReceiver struct {
 	arrival arrival
 	// maxSize is 0, or the limit of a method whose messages are not counted.
 	maxSize int
-	// unaryTimer ends a unary call whose message does not arrive, because the call holds a part of Server.callBytes.
-	unaryTimer *time.Timer
+	// callBytes is the budget that has admitted the call.
+	callBytes *callBudget
+	// timer is nil until enableTimeout.
+	timer *messageTimer
 }
 
 func (s *Server) newMessageReceiver(ctx context.Context, onWaiting func()) messageReceiver {
-	return messageReceiver{server: s, ctx: ctx, connection: getConnection(ctx), reader: rpc.NewMessageReader(ctx), onWaiting: onWaiting}
+	return messageReceiver{server: s, ctx: ctx, connection: getConnection(ctx), reader: rpc.NewMessageReader(ctx), onWaiting: onWaiting, callBytes: s.callBytes}
 }
 
 // receiveMessage decodes the next message. The caller must release messageBytes,
 // and smallResponseCharge for each of its requests, from the account Requests.
 func (r *messageReceiver) receiveMessage(message proto.Message) (messageBytes int64, err error) {
 	memory := r.connection.memory
-	r.startUnaryTimer()
+	r.timer.restartTimer()
 	size, err := r.reader.ReadSize()
-	if r.stopUnaryTimer(); err != nil {
+	if r.timer.stopTimer(); err != nil {
 		return 0, err
 	}
 	r.arrival = r.server.pauses.getArrival()
@@ -93,18 +96,56 @@ func (r *messageReceiver) receiveMessage(message proto.Message) (messageBytes in
 	return messageBytes, r.decodeMessage(encoded, message, totalBytes)
 }
 
-func (r *messageReceiver) startUnaryTimer() {
-	if r.unaryTimer != nil {
-		r.unaryTimer.Reset(transferTimeout)
-	} else if r.onWaiting == nil {
-		r.unaryTimer = time.AfterFunc(transferTimeout, r.connection.closeStalled)
+// messageTimer runs while a call, which holds a part of callBytes, waits for its client to send. Every transferTimeout
+// without budget.TransferUnit bytes of progress, it closes the connection if over half of callBytes is in use.
+// Its methods do nothing on nil.
+type messageTimer struct {
+	connection *connection
+	callBytes  *callBudget
+
+	mutex   sync.Mutex
+	timer   *time.Timer
+	isArmed bool
+}
+
+func (t *messageTimer) restartTimer() {
+	if t == nil {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.isArmed = true; t.timer == nil {
+		t.timer = time.AfterFunc(transferTimeout, t.checkTimeout)
+	} else {
+		t.timer.Reset(transferTimeout)
 	}
 }
 
-func (r *messageReceiver) stopUnaryTimer() {
-	if r.unaryTimer != nil {
-		r.unaryTimer.Stop()
+func (t *messageTimer) stopTimer() {
+	if t == nil {
+		return
 	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isArmed = false
+	t.timer.Stop()
+}
+
+func (t *messageTimer) checkTimeout() {
+	t.mutex.Lock()
+	mustClose := t.isArmed && t.callBytes.isOverHalfUsed()
+	if t.isArmed && !mustClose {
+		t.timer.Reset(transferTimeout)
+	}
+	t.mutex.Unlock()
+	if mustClose {
+		t.connection.closeStalled()
+	}
+}
+
+// enableTimeout is for calls other than a request stream, whose client may be idle.
+func (r *messageReceiver) enableTimeout() {
+	r.timer = &messageTimer{connection: r.connection, callBytes: r.callBytes}
 }
 
 // measureMessage returns the charge of a decoded message, without and with that of its responses.
@@ -139,12 +180,12 @@ func (r *messageReceiver) readContent(size int) ([]byte, error) {
 		defer r.connection.endRequest()
 	}
 	encoded := make([]byte, size)
-	r.startUnaryTimer()
-	defer r.stopUnaryTimer()
+	r.timer.restartTimer()
+	defer r.timer.stopTimer()
 	for piece := range slices.Chunk(encoded, budget.TransferUnit) {
 		if stallTimer != nil {
 			stallTimer.Restart()
-			r.startUnaryTimer()
+			r.timer.restartTimer()
 		}
 		if err := r.reader.ReadContent(piece); err != nil {
 			return nil, err
@@ -187,10 +228,10 @@ func (r *messageReceiver) waitForBytes(account *budget.Account, size int64) erro
 
 // pauseReading runs wait, and charges the bufferedSize bytes that gRPC can receive meanwhile.
 func (r *messageReceiver) pauseReading(bufferedSize int, wait func() error) error {
-	if !r.server.callBytes.TryAcquire(int64(bufferedSize)) {
+	if !r.callBytes.TryAcquire(int64(bufferedSize)) {
 		return memoryError{errTooManyCalls}
 	}
-	defer r.server.callBytes.Release(int64(bufferedSize))
+	defer r.callBytes.Release(int64(bufferedSize))
 	r.connection.beginRequest()
 	defer r.connection.endRequest()
 	if err := wait(); err != nil {

@@ -80,6 +80,7 @@ func (s *Server) serveUnary(service any, stream grpc.ServerStream, handler grpc.
 	}
 	defer s.callBytes.Release(callOverhead)
 	receiver := s.newMessageReceiver(stream.Context(), nil)
+	receiver.enableTimeout()
 	call := s.startUnaryCall(receiver.connection, getPrincipal(stream.Context()), &s.metrics.unary)
 	defer call.releaseAll()
 	out, err := handler(service, context.WithValue(stream.Context(), unaryCallKey{}, call), func(in any) error {
@@ -108,9 +109,15 @@ type chargedStream struct {
 	requestBytes int64
 }
 
-func (s *Server) newChargedStream(stream grpc.ServerStream, maxSize int) *chargedStream {
+func (s *Server) newChargedStream(stream grpc.ServerStream, maxSize int, isBackup bool) *chargedStream {
 	charged := &chargedStream{ServerStream: stream, receiver: s.newMessageReceiver(stream.Context(), func() {})}
 	charged.receiver.maxSize = maxSize
+	if isBackup {
+		// Such a stream keeps its charge for as long as it is open, so it shares no budget with clients.
+		charged.receiver.connection = &connection{clientSocket: charged.receiver.connection.clientSocket, memory: s.backupPools.NewConnection()}
+		charged.receiver.callBytes = s.backupCallBytes
+	}
+	charged.receiver.enableTimeout()
 	return charged
 }
 

@@ -40,6 +40,8 @@ const (
 
 	// forwardedPoolDivisor is the ratio of the clients' pools to those for forwarded requests.
 	forwardedPoolDivisor = 4
+	// backupPoolDivisor is the ratio of the clients' pools, and of their budget for calls, to those of the role backup.
+	backupPoolDivisor = 4
 
 	// memoryTimeout bounds each wait for a budget of a unary or HTTP request without a deadline.
 	memoryTimeout = time.Minute

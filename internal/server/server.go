@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/dorellpay/onelog/internal/budget"
 	"github.com/dorellpay/onelog/internal/eventloop"
@@ -96,10 +95,11 @@ type Server struct {
 	// nodePools, which is indexed by class. With one set of pools, nodes that forward to each other or to themselves would deadlock.
 	pools     budget.Pools
 	nodePools [request.ClassCount]budget.Pools
-	// callBytes bounds the goroutines and receive windows of gRPC calls.
-	callBytes   *semaphore.Weighted
-	feedCount   atomic.Int64
-	controllers controllers
+	// The administrative calls of the role backup use backupCallBytes and backupPools.
+	callBytes, backupCallBytes *callBudget
+	backupPools                budget.Pools
+	feedCount                  atomic.Int64
+	controllers                controllers
 
 	// attachMutex belongs to attachConnection.
 	attachMutex sync.Mutex
@@ -121,10 +121,11 @@ func New(config Config) *Server {
 	for class := range nodePools {
 		nodePools[class] = pools.NewFraction(forwardedPoolDivisor)
 	}
+	backupPools := pools.NewFraction(backupPoolDivisor)
 	draining, startDraining := context.WithCancel(context.Background())
 	s := &Server{
 		config:           config,
-		metrics:          newMetrics(config.Registry, append(nodePools[:], pools), config.Node),
+		metrics:          newMetrics(config.Registry, append(nodePools[:], pools, backupPools), config.Node),
 		draining:         draining,
 		startDraining:    startDraining,
 		startTime:        time.Now(),
@@ -132,7 +133,9 @@ func New(config Config) *Server {
 		closed:           make(chan struct{}),
 		pools:            pools,
 		nodePools:        nodePools,
-		callBytes:        semaphore.NewWeighted(overheadBudget),
+		callBytes:        &callBudget{limit: overheadBudget},
+		backupPools:      backupPools,
+		backupCallBytes:  &callBudget{limit: overheadBudget / backupPoolDivisor},
 		connections:      map[*clientSocket]*connection{},
 		connectionClosed: make(chan struct{}, 1),
 	}
@@ -146,7 +149,7 @@ func New(config Config) *Server {
 
 // GetChargedBytes returns the memory that requests hold.
 func (s *Server) GetChargedBytes() int64 {
-	usage := s.pools.GetUsage()
+	usage := s.pools.GetUsage() + s.backupPools.GetUsage()
 	for _, classPools := range s.nodePools {
 		usage += classPools.GetUsage()
 	}

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +19,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/network"
@@ -137,6 +140,7 @@ func TestSecurity(t *testing.T) {
 	t.Run("AdministrationNeedsRoleAndIsLogged", c.testAdministration)
 	t.Run("CallsAreRefusedBeforeTheirMessageIsRead", c.testEarlyRefusals)
 	t.Run("TheBackupRoleSendsOnlyBoundedMessages", c.testBackupMessages)
+	t.Run("TheBackupRoleSharesNoBudgetWithClients", c.testBackupBudgets)
 	t.Run("OnlyANodeSelectsItsClass", c.testClassClaims)
 	t.Run("OnlyANodeSendsDirectCalls", c.testMeshClaims)
 	t.Run("FilesReloadWithoutRestart", c.testReload)
@@ -345,6 +349,38 @@ func (c secureCluster) testBackupMessages(t *testing.T) {
 	_, err := nodev1.NewLogClient(connection).ReadLog(ctx, &nodev1.ReadLogRequest{Positions: slices.Repeat([]*nodev1.CutPosition{{}}, 1<<20)})
 	require.ErrorContains(t, err, "exceeds this method's limit")
 	require.Regexp(t, `Log/ReadLog principal=backup .* result=InvalidArgument`, c.servers[0].readLog(t))
+}
+
+func (c secureCluster) testBackupBudgets(t *testing.T) {
+	ctx, cancel := context.WithCancel(devtest.NewContext(t))
+	defer cancel()
+	connection := c.servers[0].dialGRPC(t, c.loadConfig(t, "backup"))
+	clusterID, err := strconv.ParseUint(os.Getenv("ONELOG_CLUSTER_ID"), 10, 64)
+	require.NoError(t, err)
+	// Each stream is charged at 64 times this size while it is open, so that the later ones wait.
+	large := &nodev1.WatchCutsRequest{ClusterId: clusterID}
+	large.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 200_000)))
+	for index := range 8 {
+		cuts, err := nodev1.NewCutsClient(c.servers[0].dialGRPC(t, c.loadConfig(t, "backup"))).WatchCuts(ctx, large)
+		require.NoError(t, err)
+		if index == 0 {
+			_, err = cuts.Recv()
+			require.NoError(t, err)
+		}
+	}
+	owner := onelogv1.NewKVClient(c.servers[0].dialGRPC(t, c.loadConfig(t, "owner")))
+	_, err = owner.Put(ctx, &onelogv1.PutRequest{Key: []byte("{a}/large"), Value: make([]byte, 200_000)})
+	require.NoError(t, err)
+
+	results := make(chan error, 1000)
+	for range cap(results) {
+		stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, nodev1.Log_ReadLog_FullMethodName)
+		require.NoError(t, err)
+		go func() { results <- stream.RecvMsg(&nodev1.ReadLogResponse{}) }()
+	}
+	require.ErrorContains(t, <-results, "too many calls")
+	_, err = owner.Put(ctx, &onelogv1.PutRequest{Key: []byte("{a}/large")})
+	require.NoError(t, err)
 }
 
 func (c secureCluster) testReload(t *testing.T) {
