@@ -20,3 +20,6 @@ Independent checks by a model found these. The protocol's pages now state each r
 Remembering each endpoint's refusal across rounds was not enough for Java: ten connects still took 1.4 to 10 s.
 
 Tests in `test/conformance`: `feed_timeout_test.go`, `isolation_test.go` and `TestConnect_ChecksCertificatesAndTheClusterID`.
+
+`TestFeed_PassesABatchThatTakesLongerThanItsSilenceTimeout` sends a batch over 12.8 s to clients with a timeout of 9 s. For a while it had the default timeout instead, which no longer showed that a batch may outlast
+the client's timeout. All libraries pass it with 9 s. It fails under `tools/stall processes`, which also freezes the proxy: each freeze of 6 s is real silence, and repeated silence without a batch rightly ends a feed.

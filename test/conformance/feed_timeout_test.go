@@ -30,16 +30,16 @@ func startProxiedConsumer(t *testing.T, current library, to target, value string
 	_, first := libraries[0].startConsumer(t, to, options).waitForBatches(t, 0)
 	libraries[0].startDriver(t, to).requireApplied(newOperation(request.Put, current.name, value))
 	to = to.addProxies(t)
+	to.timeout = shortTimeout
 	to.proxies.setFeedCopier(func(client io.Writer, node io.Reader) { copyFeed(client, node, first.Cursor) })
 	return current.startConsumer(t, to, &onelogv1.ChangesRequest{Prefix: options.Prefix, Cursor: first.Cursor})
 }
 
 // The Go client has no timeout but its context.
 func TestFeed_TimesOutIfNodesOnlyRepeatItsCursor(t *testing.T) {
-	to := newTarget(startFeedCluster(t))
-	to.timeout = shortTimeout
+	cluster := startFeedCluster(t)
 	runForEach(t, libraries[1:], func(t *testing.T, current library) {
-		_, last := startProxiedConsumer(t, current, to, "", func(client io.Writer, node io.Reader, cursor string) {
+		_, last := startProxiedConsumer(t, current, newTarget(cluster), "", func(client io.Writer, node io.Reader, cursor string) {
 			_, _ = node.Read(make([]byte, 1)) // The request has arrived.
 			_ = writeBatch(client, &onelogv1.ChangeBatch{Cursor: cursor})
 			_ = writeBatch(client, &onelogv1.ChangeBatch{Failure: &onelogv1.FeedFailure{Code: "unavailable"}})
@@ -49,11 +49,10 @@ func TestFeed_TimesOutIfNodesOnlyRepeatItsCursor(t *testing.T) {
 }
 
 func TestFeed_ContinuesAfterASilentNode(t *testing.T) {
-	to := newTarget(startFeedCluster(t))
-	to.timeout = shortTimeout
+	cluster := startFeedCluster(t)
 	runForEach(t, libraries[1:], func(t *testing.T, current library) {
 		var connectionCount atomic.Int64
-		changeSets, last := startProxiedConsumer(t, current, to, "", func(client io.Writer, node io.Reader, _ string) {
+		changeSets, last := startProxiedConsumer(t, current, newTarget(cluster), "", func(client io.Writer, node io.Reader, _ string) {
 			if connectionCount.Add(1) == 1 {
 				client = io.Discard
 			}
