@@ -78,6 +78,7 @@ func TestPayment_AuthorizesExactlyOnce(t *testing.T) {
 	b.requireError("other parameters", authorize, "alice p1 31")
 	b.requireError("declined: insufficient funds", authorize, "alice p3 51")
 	b.requireError("positive integer", authorize, "alice p4 -5")
+	b.requireError("contains }", authorize, "alice}x p4 5")
 
 	require.NoError(t, b.Kill(1))
 	b.requireOutput("approved: balance 0", authorize, "alice p5 50")

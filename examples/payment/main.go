@@ -31,6 +31,9 @@ func runCommand(arguments []string) error {
 	if len(arguments) != 4 || steps[arguments[0]] == nil {
 		return errors.New("usage: payment authorize|capture|release ACCOUNT PAYMENT_ID AMOUNT")
 	}
+	if strings.Contains(arguments[1], "}") {
+		return fmt.Errorf("account %q contains }, which would end its partition key", arguments[1])
+	}
 	amount, err := strconv.ParseInt(arguments[3], 10, 64)
 	if err != nil || amount <= 0 {
 		return fmt.Errorf("amount %q is not a positive integer", arguments[3])
