@@ -170,7 +170,7 @@ func waitForMoves(command *cobra.Command, admin *cluster.Client, awaitsReaders b
 			line += ", waiting for unreachable nodes " + formatIDs(progress.DownNodeIDs)
 		}
 		if progress.RetainedShardCount > 0 {
-			line += fmt.Sprintf(", of which %d continue within about 5 minutes, once feeds no longer need their old log", progress.RetainedShardCount)
+			line += fmt.Sprintf(", of which %d continue within about 5 minutes, once feeds and archives no longer need their old log", progress.RetainedShardCount)
 		}
 		if line != previous {
 			fmt.Fprintf(command.ErrOrStderr(), "%8s  %s\n", time.Since(start).Round(time.Second), line)

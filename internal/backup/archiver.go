@@ -128,7 +128,7 @@ func (a *archiver) run(ctx context.Context) error {
 		}
 	}
 	a.reader = logreader.Open(ctx, a.client, logreader.Options{
-		RetainsEntries: true, Positions: listPositions(a.header.Ranges), NeedsWholeTransactions: true, TakesOwnCuts: true,
+		RetainsEntries: true, DelaysMoves: a.schedule != nil, Positions: listPositions(a.header.Ranges), NeedsWholeTransactions: true, TakesOwnCuts: true,
 	})
 	builder, storedHeader := newSegmentBuilder(a.header), a.header
 	a.isRepairing = true

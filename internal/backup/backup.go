@@ -31,7 +31,7 @@ type CopyOptions struct {
 	// KeepsKey selects the records of the snapshots by engine key. The log still has all.
 	KeepsKey   func(key []byte) bool
 	OnProgress cluster.ProgressFunc
-	// IsTemporary is set if nothing will resume the copy, so that the nodes retain no log for it after a failure.
+	// IsTemporary is set if nothing will resume the copy.
 	IsTemporary bool
 }
 

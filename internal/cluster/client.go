@@ -276,7 +276,7 @@ type Progress struct {
 	ShardCount int
 	// ReplicaCount is the number of replicas that remain to be copied.
 	ReplicaCount int
-	// RetainedShardCount of the shards wait for the end of the entries' retention for feeds.
+	// RetainedShardCount of the shards wait for the end of the entries' retention for feeds and archives.
 	RetainedShardCount int
 	// DownNodeIDs are nodes that are down and hold up some of these shards.
 	DownNodeIDs []uint32

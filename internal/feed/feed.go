@@ -117,7 +117,7 @@ func Serve(ctx context.Context, client *cluster.Client, consumer Consumer) error
 		return err
 	}
 	reader := logreader.Open(ctx, client, logreader.Options{
-		RetainsEntries: true, IsFeed: true, PrefersLeaders: true, NeedsWholeTransactions: true, OutageTimeout: outageTimeout,
+		RetainsEntries: true, DelaysMoves: true, PrefersLeaders: true, NeedsWholeTransactions: true, OutageTimeout: outageTimeout,
 		Positions: slices.DeleteFunc(s.cursor.listPositions(), func(position *nodev1.CutPosition) bool {
 			return s.cursor.getShard(position.ShardId).isInSnapshot
 		}),

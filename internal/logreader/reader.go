@@ -58,8 +58,8 @@ type Batch struct {
 type Options struct {
 	// RetainsEntries makes the nodes keep the entries that the caller has not released.
 	RetainsEntries bool
-	// IsFeed also makes a move of a shard's replicas wait for those entries.
-	IsFeed bool
+	// DelaysMoves also makes a move of a shard's replicas wait for those entries.
+	DelaysMoves bool
 	// Positions has the last entry that the caller has of each shard to follow. Nil elements are skipped.
 	Positions []*nodev1.CutPosition
 	// PrefersLeaders moves a shard from a follower to its leader once the reader has caught up. A follower of a

@@ -63,7 +63,7 @@ func (r *Reader) sendRetention(ctx context.Context, topology *nodev1.Topology, i
 	for nodeID, indexes := range indexesByNode {
 		group.Go(func() {
 			_, _ = r.client.GetNode(planner.FindNode(topology, nodeID).GetClientAddress()).RetainLog(ctx, &nodev1.RetainLogRequest{
-				ClusterId: topology.ClusterId, ReaderId: r.id, Indexes: indexes, IsFeed: r.options.IsFeed,
+				ClusterId: topology.ClusterId, ReaderId: r.id, Indexes: indexes, DelaysMoves: r.options.DelaysMoves,
 			})
 		})
 	}

@@ -53,8 +53,8 @@ func (v *service) RetainLog(ctx context.Context, request *nodev1.RetainLogReques
 			return nil, err
 		}
 		kind := logstore.ReaderOfCopy
-		if request.IsFeed {
-			kind = logstore.ReaderOfFeed
+		if request.DelaysMoves {
+			kind = logstore.ReaderOfStream
 		}
 		s.log.RetainEntries(kind, request.Indexes)
 		return &nodev1.Empty{}, nil

@@ -96,6 +96,11 @@ var archiveMutations = []mutation{
 		tests:        []testName{{"internal/testkit/sim", "TestArchive_KeepsEveryPointOfItsRetentionAndDeletesTheRest"}},
 	},
 	{
+		name:         "move_ignores_archive",
+		replacements: []replacement{{"internal/backup/archiver.go", "DelaysMoves: a.schedule != nil", "DelaysMoves: false"}},
+		tests:        []testName{{"internal/testkit/sim", "TestArchive_HasNoGapIfAllReplicasMoveWhileItIsStopped"}},
+	},
+	{
 		name:         "node_writes_outside_backup_location",
 		replacements: []replacement{{"internal/node/parts/parts.go", "!objectstore.IsWithin(s.Location, location)", "!objectstore.IsWithin(location, location)"}},
 		tests:        []testName{{"internal/testkit/sim", "TestWriteSnapshot_RefusesEveryLocationButAnArchiveOfItsClusterBelowItsSetting"}},

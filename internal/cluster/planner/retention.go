@@ -8,7 +8,7 @@ import (
 )
 
 // A new replica starts from a snapshot, and lacks the earlier entries. So a move keeps the last published replica with the
-// entries that feeds still need, until the nodes' retention of those has ended.
+// entries that feeds and archives still need, until the nodes' retention of those has ended.
 
 // maxReaderWait bounds that wait, which a reader that never advances would renew without end. It is two of the nodes' leases.
 const maxReaderWait = 10*time.Minute + 30*time.Second

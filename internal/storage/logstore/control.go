@@ -97,7 +97,7 @@ func decodeControl(block []byte) (c *control, generation uint64, err error) {
 		}
 		c.boots = append(c.boots, Position{BootNumber: bootNumber, BootID: decoder.ReadUint64(), Offset: decoder.ReadUvarint()})
 	}
-	c.tailLoss, c.readerKind = TailLoss(decoder.ReadUint8()), min(ReaderKind(decoder.ReadUint8()), ReaderOfFeed)
+	c.tailLoss, c.readerKind = TailLoss(decoder.ReadUint8()), min(ReaderKind(decoder.ReadUint8()), ReaderOfStream)
 	if decoder.Err() != nil || c.tailLoss > TailLossCertain || len(c.boots) > maxBootCount ||
 		c.firstSequence == 0 || c.firstSequence > max(1, c.sealedSequence) || c.sealedSequence >= max(1, c.lastSequence) {
 		return nil, 0, fmt.Errorf("invalid fields: %w", disk.ErrCorrupt)

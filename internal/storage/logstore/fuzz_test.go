@@ -107,7 +107,7 @@ func FuzzDecodeControl(f *testing.F) {
 
 func TestEncodeControl_FitsLargestValuesInOneBlock(t *testing.T) {
 	const largest = math.MaxUint64
-	expected := &control{largest, largest - 2, largest - 1, largest, largest, largest, []Position{{BootNumber: 1 << 63}}, TailLossCertain, ReaderOfFeed}
+	expected := &control{largest, largest - 2, largest - 1, largest, largest, largest, []Position{{BootNumber: 1 << 63}}, TailLossCertain, ReaderOfStream}
 	for range maxBootCount {
 		expected.startBoot(largest)
 	}

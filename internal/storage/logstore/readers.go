@@ -18,10 +18,10 @@ const (
 type ReaderKind uint8
 
 const (
-	// ReaderOfCopy is an archive, a backup or an export, which can copy a shard again.
+	// ReaderOfCopy is a backup or an export, which can copy a shard again.
 	ReaderOfCopy ReaderKind = 1
-	// ReaderOfFeed has no other source.
-	ReaderOfFeed ReaderKind = 2
+	// ReaderOfStream is a feed or an archive, which needs every entry.
+	ReaderOfStream ReaderKind = 2
 )
 
 // retentionInterval has the positions that readers outside the cluster have named within retentionIntervalLength.
@@ -96,12 +96,12 @@ func (s *Store) isNeededByReader(shard uint32, lastIndex uint64) bool {
 	return firstIndex != 0 && firstIndex <= lastIndex
 }
 
-// GetRetainedRange returns the first entry that the log has of a shard, and the first that it keeps for a feed or else 0.
+// GetRetainedRange returns the first entry that the log has of a shard, and the first that it keeps for a ReaderOfStream or else 0.
 func (s *Store) GetRetainedRange(id uint32) (firstIndex, firstRetainedIndex uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if shard := s.index.shards[id]; shard != nil {
-		if firstIndex, firstRetainedIndex = shard.TruncatedIndex+1, s.findRetainedIndex(id, ReaderOfFeed); firstRetainedIndex != 0 {
+		if firstIndex, firstRetainedIndex = shard.TruncatedIndex+1, s.findRetainedIndex(id, ReaderOfStream); firstRetainedIndex != 0 {
 			firstRetainedIndex = max(firstRetainedIndex, firstIndex)
 		}
 	}

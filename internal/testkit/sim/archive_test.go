@@ -29,6 +29,7 @@ import (
 	"github.com/dorellpay/onelog/internal/logreader"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -641,5 +642,34 @@ func TestArchive_HasARecentPointWhileAnyOneNodeHangs(t *testing.T) {
 			s.t.Logf("while %s hangs, the age reaches %s", machine.host, maxAge)
 			assert.LessOrEqual(s.t, maxAge, maxPointAge, machine.host)
 		}
+	})
+}
+
+func TestArchive_HasNoGapIfAllReplicasMoveWhileItIsStopped(t *testing.T) {
+	options := newCopysetOptions()
+	options.nodeCount, options.shardCount, options.retentionBudget = 8, 2, 64<<20
+	directory := options.shareArchive()
+	runIdleCluster(t, options, func(s *simulation) {
+		s.createWorkload()
+		admin, run := s.requireAdminClient(s.adminDialer.Dial), s.startArchive(directory, backup.ArchiveOptions{})
+		run.waitForPoint(recoveryTimeout)
+		run.stop()
+		s.applyRequest(newPut(s.getKey(testedShard, "key"), "value"))
+		drained := &adminv1.NodeSelection{NodeIds: admin.GetTopology().Shards[testedShard].NodeIds}
+		require.NoError(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+			return admin.DrainNodes(ctx, drained)
+		}))
+		require.NoError(s.t, admin.WaitForProgress(s.newAdminContext(), cluster.Progress.AwaitsOnlyReaders))
+		time.Sleep(30 * time.Second)
+
+		run = s.startArchive(directory, backup.ArchiveOptions{})
+		run.waitForPoint(recoveryTimeout)
+		run.stop()
+		spans, err := backup.Verify(s.ctx, directory, nil)
+		require.NoError(s.t, err)
+		require.Len(s.t, spans, 1, "a gap begins a second span")
+		require.NoError(s.t, admin.WaitForMoves(cluster.WithRetryPolicy(s.ctx, cluster.RetryPolicy{Timeout: time.Minute}), func(cluster.Progress) {}))
+		require.NoError(s.t, admin.CheckDrained(s.ctx, drained.NodeIds))
+		require.NoError(s.t, s.addNodes(recoveryTimeout, s.getEndpoints()...))
 	})
 }

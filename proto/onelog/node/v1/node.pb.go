@@ -3627,8 +3627,8 @@ type RetainLogRequest struct {
 	ReaderId uint64 `protobuf:"fixed64,2,opt,name=reader_id,json=readerId,proto3" json:"reader_id,omitempty"`
 	// By shard ID, the last entry that the reader does not need.
 	Indexes map[uint32]uint64 `protobuf:"bytes,3,rep,name=indexes,proto3" json:"indexes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// A move waits only for the entries of feeds. An archive or a backup can copy a shard again instead.
-	IsFeed        bool `protobuf:"varint,4,opt,name=is_feed,json=isFeed,proto3" json:"is_feed,omitempty"`
+	// Set by feeds and archives. A backup or an export can copy a shard again instead.
+	DelaysMoves   bool `protobuf:"varint,4,opt,name=delays_moves,json=delaysMoves,proto3" json:"delays_moves,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3684,9 +3684,9 @@ func (x *RetainLogRequest) GetIndexes() map[uint32]uint64 {
 	return nil
 }
 
-func (x *RetainLogRequest) GetIsFeed() bool {
+func (x *RetainLogRequest) GetDelaysMoves() bool {
 	if x != nil {
-		return x.IsFeed
+		return x.DelaysMoves
 	}
 	return false
 }
@@ -5023,13 +5023,13 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12?\n" +
 	"\tcondition\x18\n" +
-	" \x01(\v2!.onelog.node.v1.RecoveryConditionR\tcondition\"\xec\x01\n" +
+	" \x01(\v2!.onelog.node.v1.RecoveryConditionR\tcondition\"\xf6\x01\n" +
 	"\x10RetainLogRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
 	"\treader_id\x18\x02 \x01(\x06R\breaderId\x12G\n" +
-	"\aindexes\x18\x03 \x03(\v2-.onelog.node.v1.RetainLogRequest.IndexesEntryR\aindexes\x12\x17\n" +
-	"\ais_feed\x18\x04 \x01(\bR\x06isFeed\x1a:\n" +
+	"\aindexes\x18\x03 \x03(\v2-.onelog.node.v1.RetainLogRequest.IndexesEntryR\aindexes\x12!\n" +
+	"\fdelays_moves\x18\x04 \x01(\bR\vdelaysMoves\x1a:\n" +
 	"\fIndexesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf7\x01\n" +

@@ -1064,7 +1064,7 @@ func (m *RetainLogRequest) CloneVT() *RetainLogRequest {
 	r := new(RetainLogRequest)
 	r.ClusterId = m.ClusterId
 	r.ReaderId = m.ReaderId
-	r.IsFeed = m.IsFeed
+	r.DelaysMoves = m.DelaysMoves
 	if rhs := m.Indexes; rhs != nil {
 		tmpContainer := make(map[uint32]uint64, len(rhs))
 		for k, v := range rhs {
@@ -3061,7 +3061,7 @@ func (this *RetainLogRequest) EqualVT(that *RetainLogRequest) bool {
 			return false
 		}
 	}
-	if this.IsFeed != that.IsFeed {
+	if this.DelaysMoves != that.DelaysMoves {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6579,9 +6579,9 @@ func (m *RetainLogRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsFeed {
+	if m.DelaysMoves {
 		i--
-		if m.IsFeed {
+		if m.DelaysMoves {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -8707,7 +8707,7 @@ func (m *RetainLogRequest) SizeVT() (n int) {
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
-	if m.IsFeed {
+	if m.DelaysMoves {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -16876,7 +16876,7 @@ func (m *RetainLogRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsFeed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DelaysMoves", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -16893,7 +16893,7 @@ func (m *RetainLogRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsFeed = bool(v != 0)
+			m.DelaysMoves = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -26842,7 +26842,7 @@ func (m *RetainLogRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsFeed", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DelaysMoves", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -26859,7 +26859,7 @@ func (m *RetainLogRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.IsFeed = bool(v != 0)
+			m.DelaysMoves = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
