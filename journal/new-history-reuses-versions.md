@@ -33,7 +33,8 @@ since. A trusted store now records the peers that were connected, and only refus
 also be of a later rollback. A refused peer completes no handshake, so it counts toward no majority.
 
 That list first never grew, which a third check showed to be a regression: after one harmless `trust-disks`, a store ignored every peer that had been missing, for good. A later old disk was never
-rebuilt, and two of them voted and lost writes. Each peer now joins the list with its next connection. A rollback to a copy from between the trust and that connection is still only refused by that peer.
+rebuilt, and two of them voted and lost writes. Each peer now joins the list with its next connection. A fourth check showed that this connection must be verified: a peer that had seen a later store of the
+node first presented that sighting, joined the list, and then condemned the trusted store. Its newer topology still revokes such former stores' replicas, so they need `recover`, which keeps their writes. A rollback to a copy from between the trust and that connection is still only refused by that peer.
 
 **Cost.** Format version 6. No node can tell a harmless `trust-disks` from a lossy one, so each one needs `resume`, ends the feed's cursors, and makes an archive copy
 those shards again. Afterwards a term takes 9 bytes in each entry instead of 4. After any of the three commands, a version takes 9 bytes instead of 6 to 8.

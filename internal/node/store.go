@@ -222,8 +222,9 @@ func (s *store) openFiles() (err error) {
 			}
 			s.postToAll(func(w *worker) { w.handlePeerChange(peer.GetNodeID(), up) })
 		},
-		OnOldDisk: s.handleOldDisk,
-		OnTick:    s.checkHealth,
+		OnLateVerification: func() { wakeup.Signal(s.witnesses.wake) },
+		OnOldDisk:          s.handleOldDisk,
+		OnTick:             s.checkHealth,
 	})
 	if err != nil {
 		return err

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// witnessList keeps the file of a store that an operator has trusted. A witness is a peer's store that has completed a handshake
+// witnessList keeps the file of a store that an operator has trusted. A witness is a peer's store that has compared its sighting
 // at or after the last trust, and so has seen none of the positions whose loss the operator accepted.
 //
 // Invariant: a position that the log lacks makes a trusted store damaged only if a witness presents it. Any other peer is only
@@ -32,7 +32,7 @@ func (s *store) listConnectedStores() (storeIDs []uint64) {
 		if descriptor.Id == s.identity.NodeId {
 			continue
 		}
-		if storeID := s.transport.GetPeer(descriptor.Id).GetLiveStoreID(); storeID != 0 {
+		if storeID := s.transport.GetPeer(descriptor.Id).GetVerifiedStoreID(); storeID != 0 {
 			storeIDs = append(storeIDs, storeID)
 		}
 	}

@@ -158,7 +158,9 @@ func (c *connection) handleFrame(frame []byte) error {
 	}
 	if !c.hasReceivedFrame.Load() {
 		c.hasReceivedFrame.Store(true)
-		c.isVerified.Store(true)
+		if wasVerified := c.isVerified.Swap(true); !wasVerified && c.peer.transport.config.OnLateVerification != nil {
+			c.peer.transport.config.OnLateVerification()
+		}
 		c.peer.attempted.Store(true)
 	}
 	if !c.hasReceivedPosition && header.logOffset != 0 {

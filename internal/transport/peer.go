@@ -68,6 +68,14 @@ func (p *Peer) GetLiveStoreID() uint64 {
 	return 0
 }
 
+// GetVerifiedStoreID is GetLiveStoreID, or 0 while the peer may have yet to present its sighting of this store.
+func (p *Peer) GetVerifiedStoreID() uint64 {
+	if c := p.connection.Load(); c != nil && c.isVerified.Load() {
+		return c.remote.storeID
+	}
+	return 0
+}
+
 // IsSuspect reports whether the peer is down, or has been silent for half the timeout.
 func (p *Peer) IsSuspect() bool {
 	c := p.connection.Load()

@@ -57,7 +57,9 @@ type Config struct {
 	// OnPeerChange reports a new connection (up) or the loss of one. A restart
 	// of the peer always reports a loss first.
 	OnPeerChange func(peer *Peer, up bool)
-	OnOldDisk    func(peerStoreID uint64, err error)
+	// OnLateVerification, if set, reports that GetVerifiedStoreID has changed after OnPeerChange.
+	OnLateVerification func()
+	OnOldDisk          func(peerStoreID uint64, err error)
 	// OnTick runs before the heartbeats of each tick, and returns their flags.
 	OnTick func() Flags
 }

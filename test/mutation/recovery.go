@@ -25,6 +25,11 @@ var recoveryMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestTrustDisks_BeginsAHistoryAsARecoveryDoes")},
 	},
 	{
+		name:         "unverified_peer_becomes_witness",
+		replacements: []replacement{{"internal/node/trust.go", "GetVerifiedStoreID()", "GetLiveStoreID()"}},
+		tests:        []testName{nameSimulationTest("TestTrustDisks_KeepsFormerStoresWhenTheMissingNodeReturns")},
+	},
+	{
 		name:         "trust_ignores_later_witness",
 		replacements: []replacement{{"internal/node/trust.go", "if len(added) == 0 {", "if true {"}},
 		tests:        []testName{nameSimulationTest("TestTrustDisks_ExcusesNoLaterRollback")},

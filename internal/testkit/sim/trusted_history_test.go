@@ -9,6 +9,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/recovery"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -125,5 +126,54 @@ func TestTrustDisks_ExcusesNoLaterRollback(t *testing.T) {
 		s.waitUntilHealthy()
 		require.NotEqual(s.t, storeID, trusted.requireStatus().Node.StoreId)
 		require.Equal(s.t, "later", s.readValue(key))
+	})
+}
+
+// The missing node first presents its sightings of the later stores, which prove nothing about the trusted ones.
+func TestTrustDisks_KeepsFormerStoresWhenTheMissingNodeReturns(t *testing.T) {
+	options := newOptions()
+	options.nodeCount, options.replicaCount = 3, 3
+	runIdleCluster(t, options, func(s *simulation) {
+		s.createWorkload()
+		trusted, missing, key := s.nodes[:2], s.nodes[2], s.getKey(testedShard, "key")
+		oldDisks := []*simdisk.Disk{trusted[0].getDisk().Clone(), trusted[1].getDisk().Clone()}
+		s.crashNodes(simdisk.ProcessCrash, s.nodes...)
+		s.startNodes()
+		s.applyRequest(newPut(key, "lost"))
+		time.Sleep(time.Second)
+		s.monitor.allowRecovery(s.nodes...)
+		for _, machine := range trusted {
+			machine.loseDisk()
+			machine.startProcess()
+			s.waitUntilHealthy()
+		}
+
+		s.crashNodes(simdisk.PowerLoss, s.nodes...)
+		s.monitor.allowRecovery(s.nodes...)
+		for index, machine := range trusted {
+			machine.replaceDisk(oldDisks[index])
+			machine.startProcess()
+		}
+		time.Sleep(3 * time.Second)
+		require.NoError(s.t, s.trustDisksUntilLed(append(s.listDataShards(), keyspace.MetadataShard)...))
+		s.applyRequest(newPut(key, "new"))
+		// The connection of its first attempt lasts for a round trip, unless a trusted node dials before it.
+		s.fabric.SetLatency(10*time.Millisecond, 12*time.Millisecond)
+		for range 6 {
+			s.crashNodes(simdisk.ProcessCrash, missing)
+			time.Sleep(1300 * time.Millisecond)
+			missing.startProcess()
+			time.Sleep(3 * time.Second)
+		}
+		for _, machine := range trusted {
+			require.Equal(s.t, nodev1.NodeStatus_STATE_ACTIVE, machine.requireStatus().State)
+		}
+		// Its newer topology has revoked their replicas, which keep their records.
+		s.replaceMachines(missing)
+		time.Sleep(5 * time.Second)
+		_, err := s.recoverWithOptions(recovery.SourceOptions{})
+		require.NoError(s.t, err)
+		s.waitUntilHealthy()
+		require.Equal(s.t, "new", s.readValue(key))
 	})
 }
