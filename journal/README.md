@@ -131,6 +131,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | performance | [The baseline](baseline.md) | current |
 | performance | [What the fixes of format version 4 cost](cost-of-format-4.md) | current |
 | performance | [What a consumer and the archive cost](cost-of-log-readers.md) | current |
+| performance | [What the fixes of format version 6 cost the main job](cost-of-the-fixes-of-format-6.md) | current |
 | performance | [What the seams, the fixes and the admission controller cost](cost-of-the-seams.md) | current |
 | performance | [Data beyond memory](data-size.md) | current |
 | performance | [Double logging on real clusters](double-logging.md) | current |
@@ -153,7 +154,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | Area | Entry | Status |
 |---|---|---|
 | api | [A check of statements, on_expiry, cuts and admission](check-of-statements-and-cuts.md) | current |
-| retries | [A repeat that the network holds beyond its retention ends as unknown](repeat-dated-on-arrival.md) | current |
+| retries | [A repeat that the network holds beyond its retention ends as unknown](repeat-dated-on-arrival.md) | superseded by [repeat-dated-by-a-later-node](repeat-dated-by-a-later-node.md) |
 | storage | [An independent check of runs, erasure, upgrades and recover](check-of-runs-erasure-and-upgrade.md) | current |
 | testing | [A check of all promises, through every client](check-of-all-promises.md) | current |
 | testing | [An independent check of direct calls, reservations and credits](check-of-direct-calls-and-credits.md) | current |
@@ -237,6 +238,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | damage | [One shard's failed check delayed the reduction of all others](verification-blocks-other-shards.md) | current |
 | damage | [The check before an erasure missed damage that only a restart reads](verification-misses-cached-damage.md) | current |
 | damage | [A zeroed metadata file condemned the store](zeroed-metadata.md) | current |
+| docs | [Pages of the manual contradicted each other and the product](manual-contradictions.md) | open |
 | feed | [The feed lacked what the manual's recipes need](feed-lacks-what-recipes-need.md) | current |
 | feed | [Consumers silently missed or repeated changes](feed-misses-or-repeats-changes.md) | current |
 | feed | [Cursors that were seconds old expired](young-cursors-expire.md) | current |
@@ -280,6 +282,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | monitoring | [A fatal error hung on a full socket](crash-relay.md) | current |
 | monitoring | [`status` said "Writes work" while every write was refused](headline-follows-leaders.md) | current |
 | monitoring | [Health checks passed while voters waited for snapshots](lagging-voter-health.md) | current |
+| monitoring | [The status page showed old text as current, and chance as hot shards](misleading-status-page.md) | open |
 | monitoring | [A node that cannot forward stays ready](ready-without-forwarding.md) | current |
 | monitoring | [An older refresh overwrote the engine's statistics](stale-engine-stats.md) | current |
 | overload | [One client blocked a node for all others](one-client-blocks-node.md) | current |
@@ -326,7 +329,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | recovery | [A recovery left an unreachable node unfenced](unnamed-unreachable-node.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [A repeated `recover` was refused after `node add`](unplaced-voters-block-recover.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [The controller erased a lost store that returned unreadable](unreadable-lost-store-erased.md) | current |
-| recovery | [Writes during a repeated recovery leave a shard short of replicas (open)](writes-split-repeated-recover.md) | superseded by [smaller-recover](smaller-recover.md) |
+| recovery | [Writes during a repeated recovery leave a shard short of replicas](writes-split-repeated-recover.md) | superseded by [smaller-recover](smaller-recover.md) |
 | replication | [Control traffic that grew with an overload](control-traffic-under-overload.md) | current |
 | replication | [A loop of snapshots, and two seeds without an audit](snapshot-loop-and-missing-audit.md) | current |
 | retries | [A retry that was late by a step back applied again](call-age.md) | current |
@@ -344,7 +347,8 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | retries | [A node's local attempt escaped the limit of half of the retention](local-attempt-before-forwarding.md) | current |
 | retries | [A session write across a renamed certificate](renamed-certificate.md) | current |
 | retries | [A renewal raced with the encoding of an earlier attempt](renewal-races-with-encoding.md) | current |
-| retries | [A repeat shortly before the end of its retention ended as unknown (open)](repeat-near-retention-end.md) | superseded by [repeat-dated-on-arrival](repeat-dated-on-arrival.md) |
+| retries | [A repeat within its retention ends as unknown if a later clock has dated it](repeat-dated-by-a-later-node.md) | open |
+| retries | [A repeat shortly before the end of its retention ended as unknown](repeat-near-retention-end.md) | superseded by [repeat-dated-on-arrival](repeat-dated-on-arrival.md) |
 | retries | [A repeat with a longer retention applied again](repeat-with-longer-retention.md) | current |
 | retries | [A request that waited across a pause was dated too late](request-dates-after-a-pause.md) | current |
 | retries | [Retention ran down while no caller could repeat](retention-during-outages.md) | current |
@@ -381,6 +385,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | storage | [Elections and membership changes exceeded the replay budget](replay-budget-elections.md) | current |
 | storage | [Deletes leaked the metadata of tables](table-statistics-queue.md) | current |
 | storage | [A torn write of a padded value counted as a certain loss](torn-padded-values.md) | current |
+| testing | [Three tests were loosened, and two alerts were silent without a target](loosened-tests.md) | open |
 | testing | [The gate failed now and then on unchanged code](mutation-missed-by-a-compaction.md) | current |
 | time | [An aborted start invalidated the clock leads](aborted-start-clock-leads.md) | current |
 | time | [The first append after a step back was lost](append-before-a-rewind.md) | current |
