@@ -194,7 +194,12 @@ func (c *call) withdrawUnsent() bool {
 
 // withdrawUnanswered withdraws the current attempt without its response.
 func (c *call) withdrawUnanswered() {
-	if c.withdrawAttempt() && !c.isRead && (!c.isUnknown || c.withdrawnCount > 0) {
+	previous := c.link
+	if !c.withdrawAttempt() {
+		return
+	}
+	previous.router.watchLink(previous)
+	if !c.isRead && (!c.isUnknown || c.withdrawnCount > 0) {
 		c.isUnknown = true
 		c.withdrawnCount++
 	}

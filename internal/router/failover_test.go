@@ -139,21 +139,11 @@ func TestSubmit_HoldsRequestsWhileShardHasNoLeader(t *testing.T) {
 func TestDo_RelaysWhenOnlyClientCannotReachLeader(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
 		f.Fabric.Partition([]string{servertest.ClientHost}, []string{"node1"})
-		requireAppliedBy(t, 1, f.sendWrite(1, 1100*time.Millisecond))
+		requireAppliedBy(t, 1, f.sendWrite(1, 850*time.Millisecond))
 		for range 30 {
 			requireAppliedBy(t, 1, f.sendWrite(2, 30*time.Millisecond))
 			time.Sleep(100 * time.Millisecond)
 		}
-	})
-}
-
-// The required outcome is request.Applied. See docs/reference/known-issues.md.
-func TestExpectedFailure_RelaysPastCutLinkWithin850ms(t *testing.T) {
-	runTest(t, func(t *testing.T, f fixture) {
-		f.Fabric.Partition([]string{servertest.ClientHost}, []string{"node1"})
-		response := f.sendWrite(1, 850*time.Millisecond)
-		require.NotEqual(t, request.Applied, response.Outcome, "the write has applied: delete this test, and use its timeout in TestDo_RelaysWhenOnlyClientCannotReachLeader")
-		require.Equal(t, timeout, response.Error.GetCode())
 	})
 }
 

@@ -24,10 +24,10 @@ const (
 	// nothing for pingTimeout more, it is late, and after unusableTimeout it is unusable.
 	pingDelay, sheddingPingDelay = 140 * time.Millisecond, 500 * time.Millisecond
 	pingTimeout                  = 120 * time.Millisecond
-	unusableTimeout              = time.Second - pingDelay
+	unusableTimeout              = 760*time.Millisecond - pingDelay
 	// silenceTimeout later, its connection is replaced. After a partition, TCP's
 	// retransmission backoff would keep it silent for about as long again.
-	silenceTimeout = 1500 * time.Millisecond
+	silenceTimeout = 1740 * time.Millisecond
 	// reconnectDelay separates a stream's failure from the next stream. While the node
 	// does not answer, the delay grows to maxReconnectDelay.
 	reconnectDelay, maxReconnectDelay = 100 * time.Millisecond, 800 * time.Millisecond
@@ -40,7 +40,11 @@ const (
 )
 
 // link is the stream to one node. It connects on first use, and reconnects while calls need it. An unusable link
-// gets no new attempts, which bounds its queue. It becomes usable again with the next message from the node.
+// gets no new attempts, which bounds its queue. It becomes usable again with the next answer from the node.
+//
+// Invariants:
+//   - Only an answer shows that the node receives. A push does not, because it also arrives while TCP holds back the other direction.
+//   - Sweeps check a usable link for as long as it owes an answer, whether or not a call still waits for that.
 type link struct {
 	router  *Router
 	nodeID  uint32
@@ -48,7 +52,7 @@ type link struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 
-	// unusableSince is 0 while the link is usable.
+	// unusableSince is 0 while the link is usable. receivedAt is the time of the latest answer.
 	unusableSince, receivedAt atomic.Int64
 	// pingedAt is 0, or the Router.sweptTime of the outstanding ping.
 	pingedAt atomic.Int64
@@ -67,6 +71,8 @@ type link struct {
 	socket atomic.Pointer[eventloop.Socket]
 	// isDue is set from the trigger's firing until the connection takes the queue.
 	isDue atomic.Bool
+	// isWatched is set while the link is in Router.watchedLinks or being swept.
+	isWatched atomic.Bool
 
 	startOnce sync.Once
 	isStarted atomic.Bool
@@ -181,7 +187,12 @@ func (l *link) getPingDelay() time.Duration {
 	return pingDelay
 }
 
-// checkLiveness is called while a call waits for the started link. It does nothing for a nil link.
+// owesAnswer reports whether the connection may have bytes that the node has not acknowledged.
+func (l *link) owesAnswer() bool {
+	return l.isUsable() && (l.inFlight.count.Load() > 0 || l.pingedAt.Load() != 0)
+}
+
+// checkLiveness is called while an answer from the started link is needed. It does nothing for a nil link.
 func (l *link) checkLiveness(now time.Duration) {
 	if !l.isUsable() || now-time.Duration(l.receivedAt.Load()) < l.getPingDelay() {
 		return
@@ -190,6 +201,7 @@ func (l *link) checkLiveness(now time.Duration) {
 	if pingedAt != 0 && l.getPingAge() < unusableTimeout {
 		return
 	}
+	l.router.watchLink(l)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.pingedAt.CompareAndSwap(0, l.router.sweptTime.Load()) {
@@ -253,7 +265,8 @@ func (l *link) failAttempts(err error) {
 	l.failure.Store(&err)
 	l.markUnusable(now)
 	if errors.Is(err, syscall.EMFILE) {
-		l.router.lacksDescriptorsUntil.Store(int64(now + descriptorDelay))
+		// The next dial renews it in time.
+		l.router.lacksDescriptorsUntil.Store(int64(now + descriptorDelay + maxReconnectDelay))
 	}
 	l.mutex.Lock()
 	attempts := slices.Concat(l.queue, l.window.waiting.Drain())

@@ -85,6 +85,7 @@ type Router struct {
 
 	mutex        sync.Mutex
 	activeShards []activeShard
+	watchedLinks []*link
 	sweepTimer   *time.Timer
 	// sweepDueAt is 0 unless a sweep is scheduled.
 	sweepDueAt time.Duration

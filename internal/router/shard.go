@@ -227,7 +227,7 @@ func (s *shard) endAttempt(a attempt, source *link, response *onelogv1.Response,
 		c.endWithdrawnAttempt(response)
 		// Every attempt of a read lies within its call, and every attempt of a write has its identity, so the first result counts.
 		if !c.isFinished && response != nil && response.Error == nil {
-			c.withdrawAttempt()
+			c.withdrawUnanswered()
 			s.finishCall(c, response)
 			return response
 		}

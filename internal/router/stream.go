@@ -26,11 +26,18 @@ const maxRunCount = 64
 // receiveBatch passes responses to their shards. answered is a reusable buffer.
 func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt) []attempt {
 	now := l.router.getNow()
+	isAnswer := len(batch.Responses) > 0 || len(batch.Leaders) == 0 || batch.NodeId != 0 || batch.Routing != nil
 	answered = l.inFlight.takeAnswered(batch.Responses, answered)
 
 	l.mutex.Lock()
-	l.receivedAt.Store(int64(now))
-	l.pingedAt.Store(0)
+	if isAnswer {
+		l.receivedAt.Store(int64(now))
+		l.pingedAt.Store(0)
+	} else if l.pingedAt.Load() != 0 {
+		// The node may have sent the push in the answer to the ping.
+		l.needsPing = true
+		l.trigger.Fire()
+	}
 	if batch.Routing != nil && l.routingAnswer != nil {
 		l.routingAnswer <- batch.Routing
 		l.routingAnswer = nil
@@ -40,7 +47,7 @@ func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt) [
 		l.isDraining = true
 		l.markUnusable(now)
 		l.trigger.Fire()
-	} else if !l.isUsable() && !l.isDraining && l.ctx.Err() == nil {
+	} else if isAnswer && !l.isUsable() && !l.isDraining && l.ctx.Err() == nil {
 		l.unusableSince.Store(0)
 	}
 	l.queue = l.window.releaseSize(l.queue, sumLargeSizes(answered))

@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -109,6 +110,29 @@ func (r *Router) activateShard(s *shard, now time.Duration) {
 	}
 }
 
+// watchLink makes sweeps check l until it owes no answer. Otherwise the connection of a partition would stay in
+// TCP's retransmission backoff after its calls have left, and delay those that follow the partition.
+func (r *Router) watchLink(l *link) {
+	if l.isWatched.Load() || l.isWatched.Swap(true) {
+		return
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.watchedLinks = append(r.watchedLinks, l); r.sweepDueAt == 0 {
+		r.scheduleSweep(r.getNow(), sweepInterval)
+	}
+}
+
+// sweepLink reports whether the link leaves the caller's list.
+func (l *link) sweepLink(now time.Duration) (isRemoved bool) {
+	// The flag is cleared first, so that no concurrent watchLink is lost.
+	if l.isWatched.Store(false); !l.owesAnswer() || l.isWatched.Swap(true) {
+		return true
+	}
+	l.checkLiveness(now)
+	return false
+}
+
 // scheduleSweep requires r.mutex.
 func (r *Router) scheduleSweep(now, delay time.Duration) {
 	r.sweepDueAt = now + delay
@@ -128,6 +152,7 @@ func (r *Router) requestSweep(now time.Duration) {
 func (r *Router) runSweeps() {
 	defer r.sweepTimer.Stop()
 	var shards []activeShard
+	var links []*link
 	for sweptAt := time.Duration(0); ; {
 		select {
 		case <-r.sweepTimer.C:
@@ -139,10 +164,11 @@ func (r *Router) runSweeps() {
 		sweptAt = now
 		r.mutex.Lock()
 		lateness := now - cmp.Or(r.sweepDueAt, now)
-		shards = append(shards, r.activeShards...)
-		r.activeShards, r.sweepDueAt = r.activeShards[:0], 0
+		shards, links = append(shards, r.activeShards...), append(links, r.watchedLinks...)
+		r.activeShards, r.watchedLinks, r.sweepDueAt = r.activeShards[:0], r.watchedLinks[:0], 0
 		r.mutex.Unlock()
 
+		links = slices.DeleteFunc(links, func(l *link) bool { return l.sweepLink(now) })
 		remaining := shards[:0]
 		for _, active := range shards {
 			isQuiet := r.skipVisit(active, now)
@@ -156,7 +182,7 @@ func (r *Router) runSweeps() {
 			}
 		}
 		r.mutex.Lock()
-		if shards = remaining; len(shards) > 0 && r.sweepDueAt == 0 {
+		if shards = remaining; len(shards)+len(links) > 0 && r.sweepDueAt == 0 {
 			r.scheduleSweep(r.getNow(), min(max(sweepInterval, lateSweepFactor*lateness), maxSweepDelay))
 		}
 		r.mutex.Unlock()
@@ -221,7 +247,7 @@ func (s *shard) checkAttempt(c *call, now time.Duration) {
 			}
 			c.slowLink, c.slowShift = c.link, min(c.slowShift+slowShiftStep, maxSlowShift)
 		}
-		c.withdrawAttempt()
+		c.withdrawUnanswered()
 		c.failureCount++
 		s.router.retryCount.Add(1)
 	case !isUsable && c.withdrawUnsent():

@@ -258,7 +258,9 @@ const ClusterID = 7
 
 // NewClient returns a client of all nodes.
 func (c *Cluster) NewClient(config client.Config) *client.Client {
-	config.Endpoints, config.DialContext = []string{GetAddress(1), GetAddress(2), GetAddress(3)}, c.Network.Dial
+	if config.Endpoints = []string{GetAddress(1), GetAddress(2), GetAddress(3)}; config.DialContext == nil {
+		config.DialContext = c.Network.Dial
+	}
 	config.ClusterID = c.Topology.Load().GetClusterId()
 	created, err := client.New(c.t.Context(), config)
 	require.NoError(c.t, err)
