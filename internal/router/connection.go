@@ -131,6 +131,8 @@ func (c *connection) HandleInput(input []byte) (consumedSize int, err error) {
 		if err != nil {
 			return consumedSize, err
 		}
+		// One read can hold the responses to all calls. The node would idle until the last callback has returned.
+		c.HandleNotification()
 	}
 	return consumedSize, nil
 }
