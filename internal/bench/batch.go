@@ -17,7 +17,8 @@ const (
 	batchInFlight      = 1 << 15
 	batchInFlightBytes = 32 << 20
 	batchWorkerCount   = 4
-	batchTimeout       = 2 * time.Minute
+	// A batch fails once no request has finished for batchTimeout. A single one may wait for batchRequestTimeout behind the others.
+	batchTimeout, batchRequestTimeout = 2 * time.Minute, 30 * time.Minute
 	// A round of a retryQueue ends after maxRoundRefusalCount refusals.
 	retryRoundDelay, maxRoundRefusalCount = 5 * time.Millisecond, 512
 	minRetryDelay                         = 20 * time.Millisecond
@@ -37,7 +38,16 @@ func (l *Load) runBatch(ctx context.Context, label string, count int, getItem fu
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	var finishedCount atomic.Int64
+	// The timeout ends the requests, and the first of them names its key and the reason.
+	requestCtx, cancelRequests := context.WithCancel(ctx)
+	defer cancelRequests()
+	previousCount, progressTime := int64(0), time.Now()
 	stopProgress := startTicker(progressInterval, func() {
+		if currentCount := finishedCount.Load(); currentCount > previousCount {
+			previousCount, progressTime = currentCount, time.Now()
+		} else if time.Since(progressTime) >= max(batchTimeout, l.Timeout) {
+			cancelRequests()
+		}
 		fmt.Fprintf(l.Progress, "%s: %d%% of %d\n", label, finishedCount.Load()*100/int64(max(count, 1)), count)
 	})
 	defer stopProgress()
@@ -45,7 +55,7 @@ func (l *Load) runBatch(ctx context.Context, label string, count int, getItem fu
 	for worker := range batchWorkerCount {
 		group.Go(func() {
 			slots := make(chan struct{}, max(l.limitInFlight(batchInFlight, batchInFlightBytes)/batchWorkerCount, 1))
-			deadlines := deadlineSource{parent: ctx, timeout: max(batchTimeout, l.Timeout)}
+			deadlines := deadlineSource{parent: requestCtx, timeout: batchRequestTimeout}
 			for index := worker; index < count && ctx.Err() == nil; index += batchWorkerCount {
 				item := getItem(index)
 				if item.request == nil {

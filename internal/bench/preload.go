@@ -59,7 +59,7 @@ func (l *Load) newAccountWrite(index int) batchItem {
 	for record := range l.RecordCount {
 		addPut(l.dataset.appendRecordKey(newKeyBuffer(), rank, record), fillValue(nil, l.dataset.getRecordStamp(rank, record), l.RecordSize))
 	}
-	return batchItem{&onelogv1.Request{Operations: operations}, func(results []*onelogv1.Result) {
+	return batchItem{&onelogv1.Request{Operations: operations, IsBulk: true}, func(results []*onelogv1.Result) {
 		l.model.accounts[rank] = account{credited: InitialBalance, version: results[0].Version}
 	}}
 }

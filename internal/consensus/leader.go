@@ -133,6 +133,7 @@ func (g *Group) tickLeader() (busy bool) {
 		if follower.link == nil || !follower.isLive() || follower.receivesSnapshot {
 			continue
 		}
+		follower.tickPacing(g.log.lastIndex)
 		stalled, lacksCommit := follower.Match < l.tickLastIndex && !follower.advanced, idle && follower.commitIndex < g.hardState.Commit
 		if follower.stalledTicks++; follower.advanced || !stalled && !lacksCommit {
 			follower.stalledTicks = 0

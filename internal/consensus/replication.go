@@ -37,6 +37,7 @@ type progress struct {
 	// failedSnapshotCount counts the transfers since the last one that succeeded.
 	failedSnapshotCount int
 	exclusion           exclusion
+	pacing              pacing
 }
 
 // newProgress starts to probe a follower at nextIndex.

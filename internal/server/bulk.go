@@ -13,12 +13,14 @@ import (
 const (
 	// bulkWindowSize bounds the bulk writes in progress beside other requests, each counted with bulkOverhead. That is 96 small ones.
 	bulkWindowSize, bulkOverhead = 64 << 10, 512
+	// idleBulkWindowSize applies without other requests. It keeps the writes below the limits of the workers and shards, which would refuse them.
+	idleBulkWindowSize = 8 << 20
 	// Bulk writes yield while other requests arrive at least every foregroundInterval on average, over foregroundCount of them.
 	foregroundInterval, foregroundCount = 100 * time.Millisecond, 8
 )
 
-// bulkGate gives requests with is_bulk, such as those of an import, a low priority. On an otherwise idle node they all start at once. Beside other
-// requests they wait here, in order, for room in a window that is too small to lengthen a worker's cycle or a sync.
+// bulkGate gives requests with is_bulk, such as those of an import, a low priority. They wait here, in order, for room in a window.
+// Beside other requests that is too small to lengthen a worker's cycle or a sync.
 //
 // Invariants:
 //   - A waiting exchange has had no attempt, and stays charged to its connection, which bounds the queue.
@@ -41,9 +43,14 @@ func (g *bulkGate) recordForeground(now time.Duration) {
 	}
 }
 
-func (g *bulkGate) hasRoom(now time.Duration) bool {
-	return g.runningSize < bulkWindowSize || now-time.Duration(g.foregroundAt.Load()) > foregroundCount*foregroundInterval
+func (g *bulkGate) getWindowSize(now time.Duration) int {
+	if now-time.Duration(g.foregroundAt.Load()) > foregroundCount*foregroundInterval {
+		return idleBulkWindowSize
+	}
+	return bulkWindowSize
 }
+
+func (g *bulkGate) hasRoom(now time.Duration) bool { return g.runningSize < g.getWindowSize(now) }
 
 func (g *bulkGate) addRunning(e *exchange) {
 	e.bulkSize = int32(bulkOverhead + e.message.SizeVT())
@@ -68,7 +75,7 @@ func (g *bulkGate) endRequest(e *exchange) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.runningSize, e.bulkSize = g.runningSize-int(e.bulkSize), 0
-	for !g.isStarting && g.waiting.GetCount() > 0 && g.runningSize <= bulkWindowSize/2 {
+	for !g.isStarting && g.waiting.GetCount() > 0 && g.runningSize <= g.getWindowSize(s.getUptime())/2 {
 		var started []*exchange
 		for now := s.getUptime(); g.waiting.GetCount() > 0 && g.hasRoom(now); {
 			next := g.waiting.Pop()

@@ -24,6 +24,8 @@ type leadership struct {
 	participant txn.Participant
 	// proposed are the evaluated tasks, in order. Each waits for its entry.
 	proposed fifo.Queue[*Task]
+	// delayedBulkWrites wait until the slowest replica has caught up.
+	delayedBulkWrites fifo.Queue[*Task]
 	// The open entry has the number sealedCount.
 	sealedCount, appliedCount uint64
 	// sealTime is the Host.GetElapsedMilli of the last proposal.
@@ -75,7 +77,7 @@ func (s stateMachine) EndLeadership(successorNodeID uint32) {
 	ended.failCuts()
 	s.abandonErasures(ended, successorNodeID)
 	s.abandonProposed(ended, successorNodeID, request.ReasonLeaderChange, "the leader changed after the write was proposed")
-	for _, task := range slices.Concat(ended.unconfirmed.Drain(), s.takeWaiting(), suspended) {
+	for _, task := range slices.Concat(ended.unconfirmed.Drain(), s.takeWaiting(), ended.delayedBulkWrites.Drain(), suspended) {
 		s.redirectTask(task, successorNodeID)
 	}
 }
@@ -139,6 +141,7 @@ func (s *Shard) tickLeader() (busy bool) {
 	s.resumeAfterErasure()
 	busy = s.refuseStalledTasks() || busy
 	busy = s.tickTransactions() || busy
+	busy = s.resumeBulkWrites() || busy
 	busy = s.tickBlockedWrites() || busy
 	s.startSweep()
 	return s.tickTime() || busy

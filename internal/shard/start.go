@@ -67,6 +67,8 @@ func (s *Shard) startWrite(task *Task) {
 		s.refuseUnlessRepeat(task, "the disks of shard %d have no space for an idempotency record: delete without an idempotency key until space is free")
 	case isStalled && rules.obeysWaitLimit:
 		s.refuseTask(task, request.ReasonCommitStalled, "a majority of shard %d cannot append, because its disks are full or stalled: see onelog status")
+	case task.Request.IsBulk && s.MustDelayBackgroundWork():
+		s.leader.delayedBulkWrites.Push(task)
 	case s.refusesWrites && rules.obeysWaitLimit && s.IsThrottled():
 		s.refuseThrottled(task)
 	case isStalled, s.mustWait(), !s.IsReadyLeader(), s.isDecisionHeld(task):
