@@ -58,6 +58,8 @@ var scenarios = []scenario{
 	{"failed-sync", "a node's syncs fail", newFailover(failSyncs, killLimit), nil},
 	{"full-disk", "all disks are full, and then have space again", runFullDisk, []string{"--duration=40s", "--timeout=5s"}},
 	{"overload", "three times the capacity, and then the normal rate", runOverload, []string{"--duration=20s", "--clients=60", "--timeout=2s"}},
+	{"shared-account", "overload by transactions with one shared account, from callers that repeat, beside transfers of other accounts", runSharedAccount,
+		[]string{"--workload=transfer-fee", "--keys=100000", "--duration=1m", "--clients=300", "--timeout=5s", "--caller-retries=2", "--attempt-timeout=500ms"}},
 	{"hot-shard", "a second load gives one key 100,000 writes/s, and then saturates it", runHotShard, nil},
 	{"import", "an import runs as fast as the cluster takes it", runImport, nil},
 	{"no-quorum", "some shards lose their majority", runNoQuorum, []string{"--nodes=10", "--shards=334", "--timeout=5s"}},

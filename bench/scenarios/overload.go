@@ -33,6 +33,8 @@ const (
 	isolationLimit = 1.5
 	// overloadGeneratorRate is the write rate of one generator, with slack.
 	overloadGeneratorRate = 150_000
+	// otherKeysLimit replaces isolationLimit for transfers beside an overload of transactions, with which they share every node.
+	otherKeysLimit, otherTransferRate = 2, 300
 	// hotKeyRate is the required rate of increments on one key.
 	hotKeyRate = 100_000
 )
@@ -42,12 +44,14 @@ type overloadOptions struct {
 	interfaceName        string
 	poolSize, retryCount int
 	nodeCores            []int
+	attemptTimeout       time.Duration
 }
 
 func (o *overloadOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.interfaceName, "interface", "stream", fmt.Sprintf("one of %v", bench.Interfaces))
 	flags.IntVar(&o.poolSize, "pool-size", 0, "concurrency of the unary and HTTP callers, beyond which they fail a request at once; 0 means 1024 and a queue")
 	flags.IntVar(&o.retryCount, "caller-retries", 0, "in overload, how often a caller repeats a refused request")
+	flags.DurationVar(&o.attemptTimeout, "attempt-timeout", 0, "with --caller-retries, the time after which a caller repeats an unanswered request; needs idempotency keys")
 	flags.IntSliceVar(&o.nodeCores, "node-cores", nil, "cores to which the nodes are pinned, one each, in turn; needs taskset")
 }
 
@@ -83,10 +87,29 @@ func (r *run) measureCapacity() (highest *bench.Report) {
 	return highest
 }
 
-// runOverload gives each node one core. The capacity is the rate of the same callers in a closed loop, over as long a time.
-func runOverload(r *run) {
+// startSmallCluster gives each node one core, and returns the capacity: the rate of the same callers in a closed loop, over as long a time.
+func (r *run) startSmallCluster() (measured *bench.Report) {
 	r.startCluster("--cpus", "1", "--workers", "1")
-	measured := r.measureCapacity()
+	return r.measureCapacity()
+}
+
+func runOverload(r *run) { r.applyOverload(r.startSmallCluster()) }
+
+// runSharedAccount sends the other transfers through the same clients.
+func runSharedAccount(r *run) {
+	measured := r.startSmallCluster()
+	target := r.connection.Target
+	target.Monitor = nil
+	other := r.startLoadOn(target, bench.Config{Workload: "transfer", KeyCount: r.load.KeyCount, Rate: otherTransferRate, Timeout: r.load.Timeout})
+	r.phasedLoad = other
+	r.applyOverload(measured)
+	report := r.finishSideLoad(other)
+	during := report.GetPhase(phaseFault)
+	r.addSlowdownTarget("other_keys", report.GetPhase(phaseBefore).WriteLatency, during.WriteLatency, otherKeysLimit)
+	r.addUpperTarget("other_keys_error_count", float64(during.ErrorCount), 0)
+}
+
+func (r *run) applyOverload(measured *bench.Report) {
 	capacity := measured.WritesPerSecond
 	r.load.Rate = min(r.load.Rate, capacity/4)
 	r.load.GeneratorCount = max(r.load.GeneratorCount, int(overloadFactor*capacity/overloadGeneratorRate)+1+r.overload.retryCount)
@@ -94,7 +117,7 @@ func runOverload(r *run) {
 	if r.overload.retryCount > 0 {
 		drivers, timers := slices.Clone(r.connection.Drivers), startRetryTimers()
 		for index, driver := range drivers {
-			drivers[index] = retryingDriver{driver, r.overload.retryCount, timers}
+			drivers[index] = retryingDriver{driver, r.overload.retryCount, r.overload.attemptTimeout, timers}
 		}
 		r.connection.Drivers = drivers
 	}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/bench"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/router"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -15,24 +17,37 @@ import (
 const callerRetryDelayMs = 50
 
 // retryingDriver is an application that repeats refused requests, up to retryCount times.
+// Unless attemptTimeout is 0, it also repeats those that have no answer by then.
 type retryingDriver struct {
 	bench.Driver
-	retryCount int
-	timers     []retryTimer
+	retryCount     int
+	attemptTimeout time.Duration
+	timers         []retryTimer
 }
 
 func (d retryingDriver) Submit(ctx context.Context, message *onelogv1.Request, done func(*onelogv1.Response)) {
-	d.submitAttempt(ctx, message.CloneVT(), d.retryCount, done)
+	d.submitAttempt(ctx, message.CloneVT(), d.retryCount, false, done)
 }
 
-func (d retryingDriver) submitAttempt(ctx context.Context, message *onelogv1.Request, remainingCount int, done func(*onelogv1.Response)) {
-	d.Driver.Submit(ctx, message, func(response *onelogv1.Response) {
-		if remainingCount == 0 || response.GetError().GetCode() != onelogv1.ErrorCode_ERROR_CODE_OVERLOADED || response.Outcome != onelogv1.Outcome_OUTCOME_NOT_APPLIED {
+// submitAttempt takes isUnknown if an earlier attempt may have taken effect.
+func (d retryingDriver) submitAttempt(ctx context.Context, message *onelogv1.Request, remainingCount int, isUnknown bool, done func(*onelogv1.Response)) {
+	attemptContext, cancel := ctx, func() {}
+	if d.attemptTimeout != 0 {
+		attemptContext, cancel = context.WithTimeout(context.Background(), d.attemptTimeout)
+	}
+	d.Driver.Submit(attemptContext, message, func(response *onelogv1.Response) {
+		cancel()
+		code := response.GetError().GetCode()
+		isRefused := code == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED && response.Outcome == request.NotApplied
+		if remainingCount == 0 || !isRefused && (d.attemptTimeout == 0 || !request.IsTransient(response)) {
+			if isUnknown {
+				router.KeepUnknown(response)
+			}
 			done(response)
 			return
 		}
-		delayMs := rand.N(max(callerRetryDelayMs/d.retryCount, 1))
-		d.timers[rand.N(len(d.timers))].addAction(delayMs, func() { d.submitAttempt(ctx, message, remainingCount-1, done) })
+		delayMs, isUnknown := rand.N(max(callerRetryDelayMs/d.retryCount, 1)), isUnknown || response.Outcome == request.Unknown
+		d.timers[rand.N(len(d.timers))].addAction(delayMs, func() { d.submitAttempt(ctx, message, remainingCount-1, isUnknown, done) })
 	})
 }
 

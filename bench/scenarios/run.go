@@ -44,6 +44,8 @@ type run struct {
 	nodes      *devcluster.Cluster
 	connection *bench.Connection
 	generator  *bench.Load
+	// phasedLoad is nil, or a side load that has the phases of generator.
+	phasedLoad *bench.Load
 	// stopCluster closes these.
 	sideLoads   []*bench.Load
 	connections []*bench.Connection
@@ -155,8 +157,12 @@ func (r *run) startLoad() {
 
 // startSideLoad starts a second load with its own client and accounts.
 func (r *run) startSideLoad(config bench.Config) *bench.Load {
+	return r.startLoadOn(r.connectClients(1).Target, config)
+}
+
+func (r *run) startLoadOn(target bench.Target, config bench.Config) *bench.Load {
 	config.FirstKey = sideFirstKey
-	load := requireValue(bench.Prepare(r.ctx, config, r.connectClients(1).Target))
+	load := requireValue(bench.Prepare(r.ctx, config, target))
 	r.sideLoads = append(r.sideLoads, load)
 	requireSuccess(load.Start(r.ctx, "side"))
 	return load
@@ -179,6 +185,9 @@ func (r *run) finishLoad() {
 func (r *run) beginPhase(name string) {
 	fmt.Fprintln(os.Stderr, "phase:", name)
 	r.generator.BeginPhase(r.ctx, name)
+	if r.phasedLoad != nil {
+		r.phasedLoad.BeginPhase(r.ctx, name)
+	}
 }
 
 func (r *run) runPhase(name string, duration time.Duration) {

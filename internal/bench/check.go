@@ -62,6 +62,10 @@ func (c *call) checkOutcome(response *onelogv1.Response) error {
 		expected = request.ConditionFailed
 	case c.kind == authorizeExpiring && c.hasReceipt():
 		resultCount = 3
+	case c.kind == transferMoney:
+		for range c.listLaterIncrements {
+			resultCount++
+		}
 	case c.kind == authorizePayment, c.kind == placeHold, c.kind == voidHold, c.kind.isWrite() && c.load.conservesMoney:
 		resultCount = 2
 	case c.kind == scanRecords:

@@ -71,7 +71,7 @@ func TestConnect_VerifiesWorkloadsThroughEveryInterface(t *testing.T) {
 				require.NoError(t, connection.MonitorNodes(cluster.GetFilePath()))
 				connection.Monitor.counterTimeout = maxTimeout
 			}
-			for _, workload := range []string{"payments", "authorize", "services", "scan", "large-value", "transfer-hot", "hold"} {
+			for _, workload := range []string{"payments", "authorize", "services", "scan", "large-value", "transfer-hot", "transfer-rebate", "hold"} {
 				requestCount := int64(2000)
 				if workload == "large-value" || workloads[workload].conservesMoney {
 					requestCount = 300

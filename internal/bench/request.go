@@ -9,11 +9,11 @@ import (
 // in one, which therefore stays in its CPU's cache.
 type requestBuffer struct {
 	request           onelogv1.Request
-	operations        [2]onelogv1.Operation
-	operationPointers [2]*onelogv1.Operation
+	operations        [maxTransferAccountCount]onelogv1.Operation
+	operationPointers [maxTransferAccountCount]*onelogv1.Operation
 	scan              onelogv1.ScanRequest
 	idempotency       onelogv1.Idempotency
-	keys              [2][56]byte
+	keys              [maxTransferAccountCount][56]byte
 	idempotencyKey    [32]byte
 	value             []byte
 	minBalance        int64
@@ -25,7 +25,7 @@ func (b *requestBuffer) getKey() []byte { return b.operations[0].Key }
 // buildRequest replaces b.request with the request of c.
 func (b *requestBuffer) buildRequest(c *call) {
 	data, first := &c.load.dataset, &b.operations[0]
-	b.operationPointers = [2]*onelogv1.Operation{first, &b.operations[1]}
+	b.operationPointers[0], b.operationPointers[1] = first, &b.operations[1]
 	b.request = onelogv1.Request{Operations: b.operationPointers[:1]}
 	*first = onelogv1.Operation{Type: request.Get}
 	switch c.kind {

@@ -12,8 +12,12 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// hotRank is the account that takes part in half of the transfers of transfer-hot.
-const hotRank = 0
+const (
+	// hotRank is the account that takes part in half of the transfers of transfer-hot, and in all of a workload with a sharedDelta.
+	hotRank = 0
+	// maxTransferAccountCount includes the debtor.
+	maxTransferAccountCount = 5
+)
 
 // samples keeps its first elements, and then replaces them at random. It is safe for concurrent use.
 type samples[T any] struct {
@@ -42,8 +46,12 @@ type sampledTransfer struct {
 // drawParties sets two different accounts: c.rank is the debtor, and flow.merchantRank the creditor.
 func (c *call) drawParties() {
 	g, hasHotAccount := c.generator, c.load.hasHotAccount
-	for hasHotAccount && c.rank == hotRank {
+	for (hasHotAccount || c.load.sharedDelta != 0) && c.rank == hotRank {
 		c.rank = g.drawRank()
+	}
+	if c.load.sharedDelta != 0 {
+		c.flow.merchantRank = c.load.getLaterRank(c.rank, 1+c.stamp>>20%(c.load.KeyCount-maxTransferAccountCount+1))
+		return
 	}
 	otherRank := uint32(hotRank)
 	if !hasHotAccount || g.random.IntN(2) == 0 {
@@ -56,20 +64,48 @@ func (c *call) drawParties() {
 	}
 }
 
-// reserveLaterCredit registers the other side of a debit: the credit of a transfer, or the refund of a hold.
-func (c *call) reserveLaterCredit(isProbe bool) {
-	rank, amount := c.rank, getAmount(c.stamp)
-	if c.kind == transferMoney {
-		c.drawParties()
-		rank = c.flow.merchantRank
-	}
-	if isProbe {
-		amount = 0
-	}
-	c.load.model.reserveCredit(rank, amount)
+// getLaterRank counts cyclically, and skips hotRank.
+func (p *plan) getLaterRank(rank uint32, distance uint64) uint32 {
+	return uint32((uint64(rank)-1+distance)%(p.KeyCount-1)) + 1
 }
 
-// reserveCredit registers a credit whose answer has no balance.
+// listLaterIncrements yields the rank and the delta of each operation after a debit. Their sum is the debit's amount.
+// With a sharedDelta, the creditor is followed by 0 to 2 further creditors, among which the shared account has any position.
+func (c *call) listLaterIncrements(yield func(rank uint32, delta int64) bool) {
+	if c.load.sharedDelta == 0 {
+		yield(c.flow.merchantRank, getAmount(c.stamp))
+		return
+	}
+	furtherCount := c.stamp >> 48 % (maxTransferAccountCount - 2)
+	for index := range furtherCount + 1 {
+		delta := int64(1)
+		if index == 0 {
+			delta = getAmount(c.stamp) - c.load.sharedDelta - int64(furtherCount)
+		}
+		if !yield(c.load.getLaterRank(c.flow.merchantRank, index), delta) || index == c.stamp>>56%(furtherCount+1) && !yield(hotRank, c.load.sharedDelta) {
+			return
+		}
+	}
+}
+
+// reserveLaterCredit registers the other side of a debit: the later increments of a transfer, or the refund of a hold.
+func (c *call) reserveLaterCredit(isProbe bool) {
+	reserve := func(rank uint32, delta int64) bool {
+		if isProbe {
+			delta = 0
+		}
+		c.load.model.reserveCredit(rank, delta)
+		return true
+	}
+	if c.kind == transferMoney {
+		c.drawParties()
+		c.listLaterIncrements(reserve)
+	} else {
+		reserve(c.rank, getAmount(c.stamp))
+	}
+}
+
+// reserveCredit registers an increment whose answer has no balance.
 func (m *model) reserveCredit(rank uint32, amount int64) {
 	s, a := m.lockAccount(rank)
 	defer s.Unlock()
@@ -86,7 +122,7 @@ func (m *model) settleCredit(rank uint32, amount int64, outcome onelogv1.Outcome
 	defer s.Unlock()
 	a.addPending(amount, -1)
 	if outcome == request.Applied {
-		a.credited += amount
+		a.credited, a.debited = a.credited+max(amount, 0), a.debited+max(-amount, 0)
 	}
 }
 
@@ -99,12 +135,18 @@ func (b *requestBuffer) buildTransfer(c *call) {
 	b.setRandomIdentity(c)
 }
 
-// buildCredit makes the credit to flow.merchantRank the second and last operation.
+// buildCredit puts the later increments after the first operation.
 func (b *requestBuffer) buildCredit(c *call) {
-	b.operations[1] = onelogv1.Operation{
-		Type: request.Increment, Key: c.load.dataset.appendBalanceKey(b.keys[1][:0], c.flow.merchantRank), Delta: getAmount(c.stamp),
+	count := 1
+	for rank, delta := range c.listLaterIncrements {
+		operation := &b.operations[count]
+		*operation = onelogv1.Operation{Type: request.Increment, Key: c.load.dataset.appendBalanceKey(b.keys[count][:0], rank), Delta: delta}
+		if rank == hotRank && c.load.sharedDelta < 0 {
+			operation.Min = &b.minBalance
+		}
+		b.operationPointers[count], count = operation, count+1
 	}
-	b.request.Operations = b.operationPointers[:2]
+	b.request.Operations = b.operationPointers[:count]
 }
 
 // setRandomIdentity gives the request an idempotency key of 16 random bytes that an HTTP header can carry.
@@ -115,10 +157,12 @@ func (b *requestBuffer) setRandomIdentity(c *call) {
 	b.setIdentity(c, base64.RawURLEncoding.AppendEncode(b.idempotencyKey[:0], bits[:]))
 }
 
-// settleTransfer updates the creditor. The credit of a probe was never pending, so the checks reveal it.
+// settleTransfer updates the creditors. The credit of a probe was never pending, so the checks reveal it.
 func (c *call) settleTransfer(outcome onelogv1.Outcome, results []*onelogv1.Result) {
 	if !c.isProbe {
-		c.load.model.settleCredit(c.flow.merchantRank, getAmount(c.stamp), outcome)
+		for rank, delta := range c.listLaterIncrements {
+			c.load.model.settleCredit(rank, delta, outcome)
+		}
 	}
 	if outcome == request.Applied && c.stamp%tokenSampleInterval == 0 {
 		debit := authorization{results[0].Counter, results[0].Version}

@@ -51,11 +51,13 @@ type workload struct {
 	firstStep callKind
 	// conservesMoney is set if no request changes the sum of the balances, once all holds have ended.
 	conservesMoney, hasHotAccount bool
-	minKeyCount                   uint64
-	defaultClientCount            int
-	defaultKeyCount               uint64
-	defaultRecordCount            int
-	holdSize, tokenSize           int
+	// sharedDelta, unless 0, is what every transfer adds to the account with hotRank.
+	sharedDelta         int64
+	minKeyCount         uint64
+	defaultClientCount  int
+	defaultKeyCount     uint64
+	defaultRecordCount  int
+	holdSize, tokenSize int
 }
 
 var paymentWeights = [callKindCount]uint32{changeBalance: 2, replaceHold: 1, createToken: 1, readBalance: 1}
@@ -78,10 +80,19 @@ var workloads = map[string]workload{
 	"transfer-hot": {
 		weights: [callKindCount]uint32{transferMoney: 1}, conservesMoney: true, hasHotAccount: true, minKeyCount: 3, defaultKeyCount: defaultKeyCount,
 	},
+	"transfer-fee":    newSplitWorkload(1),
+	"transfer-rebate": newSplitWorkload(-1),
 	"hold": {
 		weights: expiringHoldWeights, hasFlows: true, firstStep: authorizeExpiring, conservesMoney: true,
 		defaultKeyCount: defaultKeyCount, tokenSize: defaultTokenSize,
 	},
+}
+
+func newSplitWorkload(sharedDelta int64) workload {
+	return workload{
+		weights: [callKindCount]uint32{transferMoney: 1}, conservesMoney: true, uniform: true, sharedDelta: sharedDelta,
+		minKeyCount: maxTransferAccountCount, defaultKeyCount: defaultKeyCount,
+	}
 }
 
 // GetWorkloadNames returns the valid values of Config.Workload.
