@@ -20,16 +20,18 @@ const (
 	// kindPing asks for kindPong.
 	kindPing
 	kindPong
+	// kindPacedBatch is a kindBatch that ends with its sender's pause, which the other implies to be 0. It needs format version 6.
+	kindPacedBatch
 
-	// FrameHeaderSize precedes a body.
-	FrameHeaderSize = rpc.FrameHeaderSize + 1
-	// MaxBodySize bounds one frame.
-	MaxBodySize = 256 << 10
+	// frameHeaderSize precedes a body.
+	frameHeaderSize = rpc.FrameHeaderSize + 1
+	// maxBodySize bounds one frame.
+	maxBodySize = 256 << 10
 	// maxUnsentBytes closes a connection whose other end does not read.
-	maxUnsentBytes = 16 * MaxBodySize
+	maxUnsentBytes = 16 * maxBodySize
 )
 
-// Connection delivers frames in order, until it closes. Its exported methods are concurrent, and do not block.
+// Connection delivers batches of messages until it closes. Its exported methods are concurrent, and do not block.
 type Connection struct {
 	mesh   *Mesh
 	socket *eventloop.Socket
@@ -40,6 +42,11 @@ type Connection struct {
 	// cancel ends the dial's goroutine.
 	cancel     context.CancelFunc
 	inputCount atomic.Uint64
+	// peerPause is the time.Duration that the other node's latest batch has stated.
+	peerPause atomic.Int64
+	// batch is nil while no message waits. The previous one left at sendTime.
+	batch    *batch
+	sendTime time.Duration
 }
 
 // GetNodeID returns the ID of the other node.
@@ -51,17 +58,14 @@ func (c *Connection) IsPreferred() bool { return c.isDialed == (c.mesh.config.No
 // GetInputCount returns a number that changes whenever bytes arrive.
 func (c *Connection) GetInputCount() uint64 { return c.inputCount.Load() }
 
-// SendFrame sends the body that follows the first FrameHeaderSize bytes of frame, which it overwrites. It does not keep frame.
-func (c *Connection) SendFrame(frame []byte) { c.sendKind(kindBatch, frame) }
-
 // SendPing makes the other node send something.
-func (c *Connection) SendPing() { c.sendKind(kindPing, make([]byte, FrameHeaderSize)) }
+func (c *Connection) SendPing() { c.sendKind(kindPing, make([]byte, frameHeaderSize)) }
 
 // Close leads to Config.OnClose.
 func (c *Connection) Close() { c.socket.Close() }
 
 func (c *Connection) sendHello() {
-	c.sendKind(kindHello, binary.LittleEndian.AppendUint32(make([]byte, FrameHeaderSize), c.mesh.config.NodeID))
+	c.sendKind(kindHello, binary.LittleEndian.AppendUint32(make([]byte, frameHeaderSize), c.mesh.config.NodeID))
 }
 
 func (c *Connection) sendKind(kind byte, frame []byte) {
@@ -79,13 +83,13 @@ func (c *Connection) HandleInput(input []byte) (consumedSize int, err error) {
 	for remaining := input; len(remaining) >= rpc.FrameHeaderSize && err == nil; remaining = input[consumedSize:] {
 		// Only a refusal is a final frame.
 		size, isFinal := rpc.DecodeFrameHeader(remaining)
-		if isFinal || size == 0 || size > 1+MaxBodySize {
-			return consumedSize, fmt.Errorf("frame has %d bytes and the final flag %t, expected 1 to %d and false", size, isFinal, 1+MaxBodySize)
+		if isFinal || size == 0 || size > 1+maxBodySize {
+			return consumedSize, fmt.Errorf("frame has %d bytes and the final flag %t, expected 1 to %d and false", size, isFinal, 1+maxBodySize)
 		} else if size += rpc.FrameHeaderSize; len(remaining) < size {
 			break
 		}
 		consumedSize += size
-		err = c.handleFrame(remaining[rpc.FrameHeaderSize], remaining[FrameHeaderSize:size])
+		err = c.handleFrame(remaining[rpc.FrameHeaderSize], remaining[frameHeaderSize:size])
 	}
 	return consumedSize, err
 }
@@ -95,13 +99,21 @@ func (c *Connection) handleFrame(kind byte, body []byte) error {
 	case !c.hasHello && kind == kindHello && len(body) == 4:
 		return c.handleHello(binary.LittleEndian.Uint32(body))
 	case c.hasHello && kind == kindBatch && len(body) > 0:
-		c.mesh.config.OnFrame(c, bytes.Clone(body))
+		c.handleBatch(body, 0)
+	case c.hasHello && kind == kindPacedBatch && len(body) > pauseSize:
+		size := len(body) - pauseSize
+		c.handleBatch(body[:size], time.Duration(binary.LittleEndian.Uint16(body[size:]))*time.Microsecond)
 	case c.hasHello && kind == kindPing:
-		c.sendKind(kindPong, make([]byte, FrameHeaderSize))
+		c.sendKind(kindPong, make([]byte, frameHeaderSize))
 	case !c.hasHello || kind != kindPong:
 		return fmt.Errorf("unexpected frame of kind %d with a body of %d bytes", kind, len(body))
 	}
 	return nil
+}
+
+func (c *Connection) handleBatch(messages []byte, pause time.Duration) {
+	c.peerPause.Store(int64(min(pause, maxPause)))
+	c.mesh.config.OnFrame(c, bytes.Clone(messages))
 }
 
 func (c *Connection) handleHello(nodeID uint32) error {

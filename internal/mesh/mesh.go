@@ -34,6 +34,10 @@ type Config struct {
 	OnFrame func(source *Connection, body []byte)
 	// OnClose follows the last OnFrame of a connection.
 	OnClose func(*Connection)
+	// GetUtilization returns the recent utilization of the node's CPU, up to 1, or 0 while it has time to spare.
+	GetUtilization func() float64
+	// MayStatePause reports whether all nodes know kindPacedBatch.
+	MayStatePause func() bool
 }
 
 // Mesh is a node's set of connections. It is safe for concurrent use.
@@ -42,6 +46,7 @@ type Config struct {
 type Mesh struct {
 	ctx    context.Context
 	config Config
+	pacer  pacer
 
 	mutex         sync.Mutex
 	peers         map[uint32]*peer
@@ -57,7 +62,7 @@ type peer struct {
 
 // New returns a mesh without connections, which dials until ctx ends.
 func New(ctx context.Context, config Config) *Mesh {
-	return &Mesh{ctx: ctx, config: config, peers: map[uint32]*peer{}}
+	return &Mesh{ctx: ctx, config: config, pacer: pacer{startTime: time.Now()}, peers: map[uint32]*peer{}}
 }
 
 // FindConnection returns a connection to a node. Without one it returns nil, and dials in the background.

@@ -22,19 +22,24 @@ type testNode struct {
 	// target accepts the node's dials. Without one, nothing answers them.
 	target    *testNode
 	dialCount int
+	// utilization and isFormat5 are those of the Config.
+	utilization float64
+	isFormat5   bool
 }
 
 func newTestNode(t *testing.T, nodeID uint32) *testNode {
-	n, loop := &testNode{bodies: make(chan string, 16), closed: make(chan *Connection, 16)}, eventloop.New()
+	n, loop := &testNode{bodies: make(chan string, 16), closed: make(chan *Connection, 64)}, eventloop.New()
 	ctx, cancel := context.WithCancel(t.Context())
 	var jobs sync.WaitGroup
 	t.Cleanup(loop.Start())
 	t.Cleanup(func() { cancel(); jobs.Wait() })
 	n.Mesh = New(ctx, Config{
 		NodeID: nodeID, Loops: []*eventloop.Loop{loop},
-		StartJob: func(job func()) bool { jobs.Go(job); return true },
-		OnFrame:  func(_ *Connection, body []byte) { n.bodies <- string(body) },
-		OnClose:  func(c *Connection) { n.closed <- c },
+		StartJob:       func(job func()) bool { jobs.Go(job); return true },
+		OnFrame:        func(_ *Connection, body []byte) { n.bodies <- string(body) },
+		OnClose:        func(c *Connection) { n.closed <- c },
+		GetUtilization: func() float64 { return n.utilization },
+		MayStatePause:  func() bool { return !n.isFormat5 },
 		Dial: func(ctx context.Context, _ uint32) (net.Conn, error) {
 			local, remote := net.Pipe()
 			context.AfterFunc(ctx, func() { _ = local.Close() })
@@ -55,7 +60,8 @@ func (n *testNode) connect(t *testing.T, target *testNode) *Connection {
 }
 
 func sendBody(c *Connection, body string) {
-	c.SendFrame(append(make([]byte, FrameHeaderSize), body...))
+	c.QueueMessages(&Messages{Encoded: []byte(body), Count: 1, IsUrgent: true})
+	c.mesh.SendDueBatches()
 }
 
 func TestMesh_CarriesFramesAndPingsInBothDirectionsOfOneConnection(t *testing.T) {
@@ -64,7 +70,7 @@ func TestMesh_CarriesFramesAndPingsInBothDirectionsOfOneConnection(t *testing.T)
 		dialed := first.connect(t, second)
 		accepted := second.FindConnection(1)
 		require.True(t, dialed.IsPreferred() && accepted.IsPreferred())
-		largeBody := string(make([]byte, MaxBodySize))
+		largeBody := string(make([]byte, maxBodySize))
 		sendBody(dialed, largeBody)
 		sendBody(accepted, "response")
 		require.Equal(t, largeBody, <-second.bodies)
@@ -108,8 +114,9 @@ func TestConnection_ClosesAtAnInvalidFrameAndIfTheOtherNodeDoesNotRead(t *testin
 	}
 	hello := newFrame(0, kindHello, 2, 0, 0, 0)
 	for name, input := range map[string][]byte{
-		"second hello": hello, "empty": newFrame(0), "unknown kind": newFrame(0, kindPong+1), "final": newFrame(rpc.FinalFrameFlag, kindBatch, 1),
-		"oversized": newFrame(0, make([]byte, MaxBodySize+2)...)[:FrameHeaderSize], "unread output": nil,
+		"second hello": hello, "empty": newFrame(0), "unknown kind": newFrame(0, kindPacedBatch+1), "only a pause": newFrame(0, kindPacedBatch, 1, 0),
+		"final":     newFrame(rpc.FinalFrameFlag, kindBatch, 1),
+		"oversized": newFrame(0, make([]byte, maxBodySize+2)...)[:frameHeaderSize], "unread output": nil,
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			n := newTestNode(t, 1)
@@ -123,8 +130,8 @@ func TestConnection_ClosesAtAnInvalidFrameAndIfTheOtherNodeDoesNotRead(t *testin
 			if input != nil {
 				_, _ = remote.Write(input)
 			}
-			for count := 0; input == nil && count < maxUnsentBytes/MaxBodySize+2; count++ {
-				sendBody(c, string(make([]byte, MaxBodySize)))
+			for count := 0; input == nil && count < maxUnsentBytes/maxBodySize+2; count++ {
+				sendBody(c, string(make([]byte, maxBodySize)))
 			}
 			synctest.Wait()
 			require.Len(t, n.closed, 1, name)

@@ -3,29 +3,23 @@ package node
 import (
 	"bytes"
 	"context"
-	"math"
 	"net"
 	"slices"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/eventloop"
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/mesh"
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/wire"
 )
 
-const (
-	// After it has sent n frames, a worker without CPU time to spare sends none for n times frameInterval.
-	// That bounds their share of its time, because a frame costs several times what a call in it does.
-	frameInterval = 50 * time.Microsecond
-	// backlogFrameInterval applies while tasks wait for the worker, whose time is then worth more than their latency.
-	backlogFrameInterval = 4 * frameInterval
-	// lazyCallDelay is how long a commit or its response, for which no client waits, waits for a frame with other calls.
-	lazyCallDelay = 3 * time.Millisecond
-	// A connection with unanswered calls is pinged after pingTicks without input, and closed after
-	// silenceTicks. That is about when the other node's peers elect new leaders.
-	pingTicks, silenceTicks = 2, 7
-)
+// A connection with unanswered calls is pinged after pingTicks without input, and closed after
+// silenceTicks. That is about when the other node's peers elect new leaders.
+const pingTicks, silenceTicks = 2, 7
+
+// statedPauseVersion is the first format version in which a batch of calls states its sender's pause.
+const statedPauseVersion = 6
 
 // callFrame is a batch of calls and responses. Without a body it reports that its connection has closed.
 type callFrame struct {
@@ -38,9 +32,8 @@ type callFrame struct {
 type callChannel struct {
 	// connection is nil for the channel to this node's workers.
 	connection *mesh.Connection
-	// frame is empty, or room for a header and then messages. It is due at the worker.cycleTime dueAt.
-	frame []byte
-	dueAt time.Duration
+	// output is that of the current cycle.
+	output mesh.Messages
 	// pendingCount counts the calls without a response.
 	pendingCount int
 	// inputCount is that of connection at the last tick, and has not changed for silentTicks.
@@ -55,15 +48,15 @@ type channelSet struct {
 	byConnection map[*mesh.Connection]*callChannel
 	// byNode has the channels for new calls. A response returns on the channel of its call.
 	byNode map[uint32]*callChannel
-	// unsent lists the channels with isListed. None is sent before the worker.cycleTime pausedUntil.
-	unsent      []*callChannel
-	pausedUntil time.Duration
+	// unsent lists the channels with isListed.
+	unsent []*callChannel
 }
 
 func (s *store) newMesh(loops []*eventloop.Loop) *mesh.Mesh {
 	dialer := rpc.Dialer{Network: s.config.Network, Caller: rpc.Process{ID: s.config.ProcessID, RegisteredAddress: s.config.ClientAddress}, IsMesh: true}
 	return mesh.New(s.ctx, mesh.Config{
-		NodeID: s.identity.NodeId, StartJob: s.startJob, Loops: loops,
+		NodeID: s.identity.NodeId, StartJob: s.startJob, Loops: loops, GetUtilization: s.health.GetCPUUtilization,
+		MayStatePause: func() bool { return format.GetVersion(s.node.LoadTopology()) >= statedPauseVersion },
 		Dial: func(ctx context.Context, nodeID uint32) (net.Conn, error) {
 			stream, err := dialer.OpenFramedStream(ctx, s.node.LoadTopology().FindNode(nodeID).GetClientAddress(), s.identity.ClusterId)
 			if err != nil {
@@ -176,7 +169,7 @@ func (w *worker) closeChannel(channel *callChannel) {
 	if delete(set.byConnection, channel.connection); set.byNode[nodeID] == channel {
 		delete(set.byNode, nodeID)
 	}
-	channel.isClosed, channel.frame = true, nil
+	channel.isClosed, channel.output = true, mesh.Messages{}
 	w.failDirectCalls(channel)
 }
 
@@ -185,21 +178,17 @@ func (w *worker) appendCall(channel *callChannel, header *wire.CallHeader, messa
 	if channel.isClosed {
 		return
 	}
-	if len(channel.frame) == 0 {
-		channel.frame, channel.dueAt = append(channel.frame, make([]byte, mesh.FrameHeaderSize)...), w.cycleTime+lazyCallDelay
-	}
 	if !channel.isListed {
 		channel.isListed, w.calls.channels.unsent = true, append(w.calls.channels.unsent, channel)
 	}
-	if !isLazy {
-		channel.dueAt = w.cycleTime
-	}
-	frame := wire.AppendCallHeader(channel.frame, header)
-	channel.frame = slices.Grow(frame, header.Size)[:len(frame)+header.Size]
+	output := &channel.output
+	encoded := wire.AppendCallHeader(output.Encoded, header)
+	output.Encoded = slices.Grow(encoded, header.Size)[:len(encoded)+header.Size]
+	output.Count, output.IsUrgent = output.Count+1, output.IsUrgent || !isLazy
 	// Marshaling into a buffer of the right size cannot fail.
-	_, _ = message.MarshalToSizedBufferVT(channel.frame[len(frame):])
-	if len(channel.frame) > mesh.MaxBodySize-2*maxDirectCallSize {
-		w.sendChannel(channel)
+	_, _ = message.MarshalToSizedBufferVT(output.Encoded[len(encoded):])
+	if len(output.Encoded) > mesh.MaxMessagesSize-2*maxDirectCallSize {
+		w.flushChannel(channel)
 	}
 }
 
@@ -207,38 +196,27 @@ type sizedMessage interface {
 	MarshalToSizedBufferVT(buffer []byte) (int, error)
 }
 
-func (w *worker) sendChannel(channel *callChannel) {
-	if channel.connection == nil {
-		w.store.dispatchCallFrame(callFrame{body: bytes.Clone(channel.frame[mesh.FrameHeaderSize:])})
-	} else {
-		channel.connection.SendFrame(channel.frame)
+func (w *worker) flushChannel(channel *callChannel) {
+	switch output := &channel.output; {
+	case output.Count == 0:
+	case channel.connection == nil:
+		w.store.dispatchCallFrame(callFrame{body: bytes.Clone(output.Encoded)})
+	default:
+		channel.connection.QueueMessages(output)
 	}
-	channel.frame = channel.frame[:0]
+	channel.output = mesh.Messages{Encoded: channel.output.Encoded[:0]}
 }
 
-// flushChannels sends the frames that are due, and returns the time until the next one is.
+// flushChannels adds the cycle's output to the node's batches, sends those that are due, and returns the time until the next one is.
 func (w *worker) flushChannels() (timeout time.Duration) {
-	set, isPaced := &w.calls.channels, !w.IsLightlyLoaded()
-	timeout, pausedUntil, interval := math.MaxInt64, set.pausedUntil, frameInterval
-	if len(w.runnable) > 0 {
-		interval = backlogFrameInterval
-	}
-	set.unsent = slices.DeleteFunc(set.unsent, func(channel *callChannel) bool {
-		switch delay := max(channel.dueAt, pausedUntil) - w.cycleTime; {
-		case len(channel.frame) == 0:
-		case channel.connection == nil || !isPaced:
-			w.sendChannel(channel)
-		case delay > 0:
-			timeout = min(timeout, delay)
-			return false
-		default:
-			w.sendChannel(channel)
-			set.pausedUntil = max(set.pausedUntil, w.cycleTime) + interval
-		}
+	set := &w.calls.channels
+	for _, channel := range set.unsent {
 		channel.isListed = false
-		return true
-	})
-	return timeout
+		w.flushChannel(channel)
+	}
+	clear(set.unsent)
+	set.unsent = set.unsent[:0]
+	return w.store.mesh.SendDueBatches()
 }
 
 // checkChannels closes the connections that leave calls unanswered in silence.

@@ -146,6 +146,11 @@ func (m *Monitor) GetUtilization() float64 {
 	return math.Float64frombits(m.sampler.utilizationBits.Load())
 }
 
+// GetCPUUtilization returns the recent utilization of the machine or of the busiest worker, or 0 while all workers are lightly loaded.
+func (m *Monitor) GetCPUUtilization() float64 {
+	return math.Float64frombits(m.sampler.cpuUtilizationBits.Load())
+}
+
 // HasFault reports whether the node cannot serve.
 func (m *Monitor) HasFault() bool { return m.faults.fault.Load() != nil }
 

@@ -33,6 +33,8 @@ type sampler struct {
 	latencies                       [roundTripLatency]movingMean
 	saturationRate, utilizationBits atomic.Uint64
 	isReadBound, isReadingTables    atomic.Bool
+	// cpuUtilizationBits is the float64 of Monitor.GetCPUUtilization.
+	cpuUtilizationBits atomic.Uint64
 	// stallTime is the time.Duration of the syncs above minStall that have ended in this sample.
 	stallTime atomic.Int64
 	// slowReason is nil unless the node is slow.
@@ -44,6 +46,7 @@ type sampler struct {
 	loops, clientLoops []sampledLoop
 	// machineBusyTime was read machineSampleAge ago.
 	machineBusyTime, machineSampleAge time.Duration
+	machineUtilization                float64
 	sentBytes                         uint64
 	readerBusyTime, fetchCount        int64
 	peaks                             latencyPeaks
@@ -103,6 +106,7 @@ func (s *sampler) run(ctx context.Context, clientLoops []*eventloop.Loop) {
 		}
 		s.takeSample(time.Since(startTime), interval)
 		s.publishUtilization()
+		s.publishCPUUtilization()
 		s.saturation.addSample(&s.sample)
 		s.isReadBound.Store(s.saturation.isReadBound())
 		if s.saturationRate.Swap(s.saturation.getSaturationRate()) == 0 && s.saturation.isSaturated {
@@ -134,6 +138,18 @@ func (s *sampler) publishUtilization() {
 		utilization = max(utilization, worker.utilization)
 	}
 	s.utilizationBits.Store(math.Float64bits((min(utilization, 1) + math.Float64frombits(s.utilizationBits.Load())) / 2))
+}
+
+// publishCPUUtilization averages the latest sample with the earlier ones, unless that sample is a light load.
+func (s *sampler) publishCPUUtilization() {
+	utilization, isLightlyLoaded := s.machineUtilization, true
+	for index, w := range s.Workers {
+		utilization, isLightlyLoaded = max(utilization, s.sample.workers[index].utilization), isLightlyLoaded && w.IsLightlyLoaded()
+	}
+	if utilization = (min(utilization, 1) + math.Float64frombits(s.cpuUtilizationBits.Load())) / 2; isLightlyLoaded {
+		utilization = 0
+	}
+	s.cpuUtilizationBits.Store(math.Float64bits(utilization))
 }
 
 func (s *sampler) measureLoopDelays() {
@@ -201,12 +217,13 @@ func (s *sampler) sampleMachine(isIdle bool) {
 	s.machineSampleAge += sample.duration
 	switch {
 	case isIdle || s.GetMachineBusyTime == nil:
-		sample.hasSpareCores = true
+		s.machineUtilization = 0
 	case sample.hasRequests() || s.machineSampleAge >= idleSampleInterval:
 		busyTime := s.GetMachineBusyTime()
-		sample.hasSpareCores = float64(busyTime-s.machineBusyTime) < lightMachineUtilization*float64(s.machineSampleAge)
+		s.machineUtilization = float64(busyTime-s.machineBusyTime) / float64(s.machineSampleAge)
 		s.machineBusyTime, s.machineSampleAge = busyTime, 0
 	}
+	sample.hasSpareCores = s.machineUtilization < lightMachineUtilization
 }
 
 // sampleReaders takes the increase of Load.reader_busy_ns. The read latency omits the wait
