@@ -24,6 +24,9 @@ func (*poller) getSocketCount() int             { return 0 }
 
 func sleepPrecisely(duration time.Duration) { time.Sleep(duration) }
 
+// PrepareResetIfInBackoff has an effect only on Linux.
+func (*Socket) PrepareResetIfInBackoff() bool { return false }
+
 // CanWrite reports whether StartWrite is available, which it is only on Linux.
 func (*Loop) CanWrite() bool { return false }
 

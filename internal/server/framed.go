@@ -16,7 +16,10 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-var errNotServing = errors.New("node is starting, stopping or damaged")
+var (
+	errNotServing = errors.New("node is starting, stopping or damaged")
+	errInBackoff  = errors.New("the connection is in TCP's retransmission backoff")
+)
 
 // framedConnection serves the framed protocol on an event loop. It charges memory as a
 // gRPC stream does, but pauses its socket where that would block.
@@ -50,6 +53,8 @@ type framedConnection struct {
 	// outputTimer runs while isOutputBlocked, which is while the client has not taken a piece of output.
 	outputTimer     *budget.StallTimer
 	isOutputBlocked bool
+	// hasPushed is set from a batch with leaders until the next input.
+	hasPushed bool
 
 	// failure is the client's violation of the protocol, which the final frame reports.
 	failure                                          error
@@ -84,6 +89,12 @@ func (s *Server) newFramedConnection(socket *eventloop.Socket, c *connection, pr
 
 // HandleInput implements eventloop.Handler.
 func (f *framedConnection) HandleInput(input []byte) (consumedSize int, err error) {
+	// An idle client cannot notice that a partition has lost a push, behind which its responses would wait.
+	if f.hasPushed && len(input) > 0 {
+		if f.hasPushed = false; f.socket.PrepareResetIfInBackoff() {
+			return 0, errInBackoff
+		}
+	}
 	for !f.hasEndedInput && f.updatePause() {
 		remaining := input[consumedSize:]
 		if f.message == nil {
@@ -277,6 +288,7 @@ func (f *framedConnection) encodeMessage() {
 	f.server.addCredits(&batch, &f.queue.flows)
 	batch.Responses, f.requestBytes, f.resultBytes = f.taken.takeMessage()
 	f.resultBytes += f.server.addRouting(&batch, f.queue)
+	f.hasPushed = f.hasPushed || len(batch.Leaders) > 0
 	size := rpc.FrameHeaderSize + batch.SizeVT()
 	frame := slices.Grow(f.frame[:0], size)[:size]
 	// Marshaling into a buffer of the right size cannot fail.

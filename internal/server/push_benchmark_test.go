@@ -20,21 +20,27 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// BenchmarkPush measures the time until each TCP connection of one event loop has read a copyset's change of leaders.
-func BenchmarkPush(b *testing.B) {
-	const connectionCount, shardCount = 9000, 167
-	listener, err := network.TCP{}.Listen(b.Context(), "127.0.0.1:0")
-	require.NoError(b, err)
+// startTCPServer serves the framed protocol on one loop, over real sockets.
+func startTCPServer(tb testing.TB) (address string, table *leaders.Table, loop *eventloop.Loop) {
+	listener, err := network.TCP{}.Listen(tb.Context(), "127.0.0.1:0")
+	require.NoError(tb, err)
 	topology, table := &nodev1.Topology{ClusterId: servertest.ClusterID, Shards: []*nodev1.Placement{{}, {}}}, leaders.NewTable()
-	loop := eventloop.New()
-	defer loop.Start()()
+	loop = eventloop.New()
+	tb.Cleanup(loop.Start())
 	api := server.New(server.Config{
 		Node: echoNode{topology, loop}, Leaders: table, MemoryBudget: 8 << 30, Logger: slog.New(slog.DiscardHandler), Registry: prometheus.NewRegistry(),
 	})
-	defer api.Close()
+	tb.Cleanup(api.Close)
 	grpcServer := api.NewGRPCServer(nil)
-	defer grpcServer.Stop()
+	tb.Cleanup(grpcServer.Stop)
 	go func() { _ = grpcServer.Serve(api.WrapListener(listener)) }()
+	return listener.Addr().String(), table, loop
+}
+
+// BenchmarkPush measures the time until each TCP connection of one event loop has read a copyset's change of leaders.
+func BenchmarkPush(b *testing.B) {
+	const connectionCount, shardCount = 9000, 167
+	address, table, _ := startTCPServer(b)
 	connections, buffer := make([]net.Conn, connectionCount), make([]byte, 4096)
 	readFrame := func(connection net.Conn) {
 		_, err := io.ReadFull(connection, buffer[:rpc.FrameHeaderSize])
@@ -44,7 +50,8 @@ func BenchmarkPush(b *testing.B) {
 		require.NoError(b, err)
 	}
 	for index := range connections {
-		connections[index], err = network.TCP{}.Dial(b.Context(), listener.Addr().String())
+		var err error
+		connections[index], err = network.TCP{}.Dial(b.Context(), address)
 		require.NoError(b, err)
 		defer connections[index].Close()
 		_, err = io.Copy(connections[index], strings.NewReader(preamble+subscriptionFrame))

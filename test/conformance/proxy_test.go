@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -29,6 +30,8 @@ type action struct {
 	isExecuted bool
 	// losesReply closes the connection in place of the response. With isSilent, the connection stays open and carries nothing more.
 	losesReply, isSilent bool
+	// stallsRequests drops the attempt and all later bytes of the client, which keeps getting pushes until it closes the connection.
+	stallsRequests bool
 }
 
 // proxyGroup has a proxy for each node. They rewrite the routing, so that a client reaches nodes only through them.
@@ -175,6 +178,7 @@ func writeBatch(destination io.Writer, message encodable) error {
 func (c *proxiedConnection) editRequests(batch *onelogv1.RequestBatch) (continues bool) {
 	var forwarded []*onelogv1.Request
 	var answers onelogv1.ResponseBatch
+	isStalled := false
 	c.mutex.Lock()
 	c.maxBatchSize.Store(max(c.maxBatchSize.Load(), int64(len(batch.Requests))))
 	c.maxSentAtMs.Store(max(c.maxSentAtMs.Load(), batch.SentAtMs))
@@ -183,7 +187,7 @@ func (c *proxiedConnection) editRequests(batch *onelogv1.RequestBatch) (continue
 		if attempt.ProbeShardId == 0 {
 			chosen = c.chooseAction(attempt)
 		}
-		if chosen.answer == nil || chosen.isExecuted {
+		if isStalled = isStalled || chosen.stallsRequests; chosen.answer == nil || chosen.isExecuted {
 			c.actions.Store(attempt.Id, chosen)
 			forwarded = append(forwarded, attempt)
 		} else {
@@ -191,6 +195,11 @@ func (c *proxiedConnection) editRequests(batch *onelogv1.RequestBatch) (continue
 		}
 	}
 	c.mutex.Unlock()
+	if isStalled {
+		c.pushUntilClosed()
+		c.lossCount.Add(1)
+		return false
+	}
 	c.shedCount.Add(int64(batch.ShedWriteCount))
 	c.shedHotCount.Add(int64(batch.ShedHotCount))
 	if len(batch.Requests) > 0 {
@@ -198,6 +207,14 @@ func (c *proxiedConnection) editRequests(batch *onelogv1.RequestBatch) (continue
 	}
 	batch.Requests = forwarded
 	return len(answers.Responses) == 0 || writeBatch(c.client, &answers) == nil
+}
+
+// pushUntilClosed sends a push that changes no leader every 20 ms.
+func (c *proxiedConnection) pushUntilClosed() {
+	push := &onelogv1.ResponseBatch{Leaders: []*onelogv1.Leadership{{NodeId: 1, ShardIds: []uint32{1}, Terms: []uint64{0}}}}
+	for writeBatch(c.client, push) == nil {
+		time.Sleep(20 * time.Millisecond)
+	}
 }
 
 func (a action) getAnswer(id uint64) *onelogv1.Response {

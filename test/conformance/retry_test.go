@@ -56,6 +56,7 @@ var retryScripts = []struct {
 }{
 	{name: "lost replies", actions: []action{lostReply, lostReply, {}}, expected: request.Applied},
 	{name: "a silent connection", actions: []action{silence, {}}, expected: request.Applied},
+	{name: "a connection that only pushes", actions: []action{{stallsRequests: true}, {}}, expected: request.Applied},
 	{name: "elections", actions: []action{notLeader, unknownReply, notLeader, newRefusal(onelogv1.ErrorCode_ERROR_CODE_TIMEOUT), {}}, expected: request.Applied},
 	{name: "a final refusal", actions: []action{notLeader, denied}, expected: request.NotApplied},
 	{name: "a refusal after a lost reply", actions: []action{lostReply, denied}, expected: request.Unknown},
@@ -143,6 +144,22 @@ func checkRetryScripts(t *testing.T, current library, to target, hasKey bool) {
 			assert.InDelta(t, getExpiry(first), getExpiry(last), 1000, script.name)
 		}
 	}
+}
+
+// After a partition, TCP's retransmission backoff would delay the next call on that connection.
+func TestSilence_EndsAConnectionThatItsCallHasLeft(t *testing.T) {
+	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ShardCount: 1})
+	runForEachLibrary(t, func(t *testing.T, current library) {
+		to := newTarget(cluster).addProxies(t)
+		d, message := current.startDriver(t, to), newRequest(newIncrement(current.name, 1))
+		d.requireApplied(newGet("connected"))
+		var isStalled atomic.Bool
+		to.proxies.setActions(func(*onelogv1.Request) action { return action{stallsRequests: !isStalled.Swap(true)} })
+		message.TimeoutMs = 50
+		devtest.WaitUntil(t, "an attempt is sent", func() bool { d.execute(message); return isStalled.Load() })
+		devtest.WaitUntil(t, "the client closes the connection", func() bool { return to.proxies.lossCount.Load() > 0 })
+		d.requireApplied(newGet("connected"))
+	})
 }
 
 func TestDeadline_EndsAWriteAsUnknownOnlyIfItWasSent(t *testing.T) {

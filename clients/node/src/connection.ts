@@ -165,12 +165,14 @@ export class Connection {
   }
 
   #handleChunk(chunk: Buffer): void {
-    this.silentTicks = 0;
     try {
       for (const body of this.#splitter.addChunk(chunk)) {
         if (!this.isClosed) {
           this.#handleBatch(kv.ResponseBatch.decode(body));
         }
+      }
+      if (this.#splitter.hasIncompleteFrame()) {
+        this.silentTicks = 0;
       }
     } catch (error) {
       if (error instanceof FinalFrame) {
@@ -201,7 +203,10 @@ export class Connection {
       this.#scheduleFlush();
     }
     this.#listener.handleBatch(this, batch);
-    this.isAwaiting = this.sent.size > 0 || !this.isReady;
+    // A push is no answer, because it also arrives while TCP holds back the other direction.
+    if (batch.responses.length > 0 || batch.leaders.length === 0 || batch.nodeId !== 0 || batch.routing) {
+      [this.silentTicks, this.isAwaiting] = [0, this.sent.size > 0 || !this.isReady];
+    }
   }
 
   /** Counts one tick, and reports whether the node is silent and was pinged. */

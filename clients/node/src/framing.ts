@@ -52,6 +52,10 @@ export class FrameSplitter {
   #size = 0;
   #requiredSize = HEADER_SIZE;
 
+  hasIncompleteFrame(): boolean {
+    return this.#size > 0;
+  }
+
   /** Yields the bodies that chunk completes, and throws the final frame. */
   *addChunk(chunk: Buffer): Generator<Buffer> {
     this.#chunks.push(chunk);

@@ -163,12 +163,13 @@ class Connection(asyncio.Protocol):
         self._transport.write(HEADER.pack(len(body)) + body)
 
     def data_received(self, data: bytes) -> None:
-        buffer, self.silent_ticks = self._input, 0
+        buffer = self._input
         buffer += data
         while len(buffer) >= HEADER.size and not self.is_closed:
             (header,) = HEADER.unpack_from(buffer)
             end = HEADER.size + (header & ~FINAL_FLAG)
             if len(buffer) < end:
+                self.silent_ticks = 0
                 return
             body = bytes(buffer[HEADER.size:end])
             del buffer[:end]
@@ -199,7 +200,9 @@ class Connection(asyncio.Protocol):
             self.is_ready, self.node.failure_count = True, 0
             self._schedule_flush()
         self._listener.handle_batch(self, batch)
-        self.is_awaiting = bool(self.sent) or not self.is_ready
+        # A push is no answer, because it also arrives while TCP holds back the other direction.
+        if batch.responses or not batch.leaders or batch.node_id or batch.HasField("routing"):
+            self.silent_ticks, self.is_awaiting = 0, bool(self.sent) or not self.is_ready
 
     def send_ping(self) -> None:
         if self.is_ready:

@@ -237,7 +237,6 @@ final class Connection {
 
   private void handleBatch(Kv.ResponseBatch batch) {
     receiveTime = Timing.getNow();
-    silentTicks = 0;
     credits.adoptLimit(batch.getCreditCount(), batch.getPauseMs(), receiveTime);
     hotCredits.adoptLimit(batch.getHotCreditCount(), batch.getHotPauseMs(), receiveTime);
     hotSlot = batch.getHotSlot();
@@ -255,6 +254,10 @@ final class Connection {
       hasOutput.signal();
     }
     router.handleBatch(this, batch);
-    isAwaiting = !sent.isEmpty() || !isReady;
+    // A push is no answer, because it also arrives while TCP holds back the other direction.
+    if (batch.getResponsesCount() > 0 || batch.getLeadersCount() == 0 || batch.getNodeId() != 0 || batch.hasRouting()) {
+      silentTicks = 0;
+      isAwaiting = !sent.isEmpty() || !isReady;
+    }
   }
 }

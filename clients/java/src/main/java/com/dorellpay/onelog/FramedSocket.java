@@ -50,7 +50,7 @@ final class FramedSocket implements AutoCloseable {
   private OutputStream output;
   private final Runnable onInput;
 
-  /** onInput runs whenever bytes have arrived, also in the middle of a frame. */
+  /** onInput runs whenever bytes have arrived that do not complete a frame. */
   FramedSocket(Runnable onInput) {
     this.onInput = onInput;
   }
@@ -108,14 +108,15 @@ final class FramedSocket implements AutoCloseable {
     }
     byte[] body = new byte[header & ~FINAL_FLAG];
     for (int size = 0; size < body.length;) {
-      onInput.run();
       int count = input.read(body, size, body.length - size);
       if (count < 0) {
         throw new EOFException("the connection has ended within a frame");
       }
       size += count;
+      if (size < body.length) {
+        onInput.run();
+      }
     }
-    onInput.run();
     if (header < 0) {
       throw new FinalFrameException(new String(body, StandardCharsets.UTF_8));
     }
