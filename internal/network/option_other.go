@@ -1,0 +1,14 @@
+//go:build !linux
+
+package network
+
+import (
+	"net"
+	"time"
+)
+
+// LimitUnsentBytes has an effect only on Linux.
+func LimitUnsentBytes(net.Conn, int) {}
+
+// LimitRetransmissions has an effect only on Linux.
+func LimitRetransmissions(net.Conn, time.Duration) {}

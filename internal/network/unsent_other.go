@@ -1,8 +1,0 @@
-//go:build !linux
-
-package network
-
-import "net"
-
-// LimitUnsentBytes has an effect only on Linux.
-func LimitUnsentBytes(net.Conn, int) {}
