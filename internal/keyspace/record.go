@@ -44,7 +44,7 @@ func AppendRecord(buffer []byte, record Record) []byte {
 }
 
 // DecodeRecord decodes a record. Its value and extension alias data.
-func DecodeRecord(data []byte) (Record, error) {
+func DecodeRecord(data []byte) (record Record, _ error) {
 	if len(data) == 0 {
 		return Record{}, nil
 	}
@@ -53,7 +53,9 @@ func DecodeRecord(data []byte) (Record, error) {
 	if expirySize <= 0 || versionSize <= 0 {
 		return Record{}, errMalformedRecord
 	}
-	record, remaining := Record{ExpiresAt: expiresAt, Version: version}, slices.Clip(data[expirySize+versionSize:])
+	// The copy of a local Record to the result would stall on the stores of its fields.
+	record.ExpiresAt, record.Version = expiresAt, version
+	remaining := slices.Clip(data[expirySize+versionSize:])
 	if version == extendedVersion {
 		record.Version, versionSize = protowire.ConsumeVarint(remaining)
 		extension, extensionSize := protowire.ConsumeBytes(remaining[max(versionSize, 0):])

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 
 	"github.com/dorellpay/onelog/internal/storage/engine"
 )
@@ -77,6 +78,8 @@ type flusher struct {
 	// running is set while a job runs. Its overdue flushes outlast it, and each holds one of overdueSlots.
 	running, hasLargeShard bool
 	overdueSlots           chan struct{}
+	// isLate is set while the flushes are behind, or a job has delayed a whole turn. Jobs read it.
+	isLate atomic.Bool
 	// problem is what this worker has last reported to the health monitor, or nil.
 	problem *string
 }
@@ -146,6 +149,11 @@ func (f *flusher) computePhase(logBytes uint64, isCongested bool) uint64 {
 	return (logBytes - f.delayedBytes) / f.phaseBytes
 }
 
+// hasMissedTurn reports whether two turns have begun since the last selection.
+func (f *flusher) hasMissedTurn(logBytes uint64) bool {
+	return (logBytes-f.delayedBytes)/f.phaseBytes > f.phase+1
+}
+
 // selectFlushes returns the replicas to flush now. pinning are the shards whose
 // entries the log wants to drop.
 func (w *worker) selectFlushes(pinning []uint32) (selected []*hostedReplica) {
@@ -197,6 +205,8 @@ func (w *worker) selectFlushes(pinning []uint32) (selected []*hostedReplica) {
 // startFlush freezes the selected memtables and writes them in the background.
 func (w *worker) startFlush(pinning []uint32) {
 	f, s := &w.flusher, w.store
+	isBehind := f.total.exceedsPercent(f.totalLimit, behindPercent) || w.isLogThrottled()
+	f.isLate.Store(isBehind || f.hasMissedTurn(s.log.GetAppendedBytes()))
 	if w.clearFlushProblem(); f.running {
 		return
 	}
@@ -219,7 +229,6 @@ func (w *worker) startFlush(pinning []uint32) {
 	f.running = true
 	// An entry can be applied before the local log has it. The tables must not get ahead of the log.
 	ticket := w.submitBatch()
-	isBehind := f.total.exceedsPercent(f.totalLimit, behindPercent) || w.isLogThrottled()
 	s.startJob(func() {
 		w.writeTables(ticket, flushes, isBehind)
 		w.post(w.endFlushJob)

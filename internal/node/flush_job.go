@@ -2,11 +2,11 @@ package node
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/dorellpay/onelog/internal/priority"
 	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/storage/recordcache"
 )
@@ -66,31 +66,31 @@ func (w *worker) writeBatch(batch []*shardFlush) {
 		w.reportFlushes(err, batch...)
 		return
 	}
-	hasLowPriority := hasSmallRecords(requests) && w.store.health.GetUtilization() < saturatedUtilization
-	if hasLowPriority {
-		priority.LowerPermanently()
-	}
 	var written []*shardFlush
 	ingestTime := time.Now().Add(maxIngestDelay)
 	for index, flush := range batch {
-		if w.stageTable(flush, hasLowPriority) {
+		if w.stageTable(flush) {
 			written = append(written, flush)
 		}
 		if len(written) > 0 && (index == len(batch)-1 || time.Now().After(ingestTime)) {
-			w.ingestTables(written...)
+			// A goroutine cannot raise its priority again.
+			var ingestion sync.WaitGroup
+			ingestion.Go(func() {
+				w.setFlushPriority(written[0])
+				w.ingestTables(written...)
+			})
+			ingestion.Wait()
 			written, ingestTime = nil, time.Now().Add(maxIngestDelay)
 		}
 	}
 }
 
 // stageTable reports whether the caller must ingest the table. Otherwise the flush has failed, or will end by itself.
-func (w *worker) stageTable(flush *shardFlush, hasLowPriority bool) (isStaged bool) {
+func (w *worker) stageTable(flush *shardFlush) (isStaged bool) {
 	s, slots := w.store, w.flusher.overdueSlots
 	result, overdue := make(chan bool), make(chan struct{})
 	if !s.startJob(func() {
-		if hasLowPriority {
-			priority.LowerPermanently()
-		}
+		w.setFlushPriority(flush)
 		var err error
 		if flush.staged, err = s.engine.StageFlush(s.ctx, flush.request); err != nil {
 			w.reportFlushes(err, flush)

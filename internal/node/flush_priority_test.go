@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/storage/memtable"
 )
 
@@ -15,6 +14,6 @@ func TestHasSmallRecords_SeparatesBalancesFromStoredResponses(t *testing.T) {
 		for index := range 1000 {
 			table.Put([]byte{byte(index), byte(index >> 8)}, make([]byte, valueSize))
 		}
-		require.Equal(t, expected, hasSmallRecords([]engine.FlushRequest{{}, {Table: table}}), "value size %d", valueSize)
+		require.Equal(t, expected, hasSmallRecords(table), "value size %d", valueSize)
 	}
 }

@@ -257,9 +257,13 @@ func (e *Engine) countRecords(staged *StagedFlush, cursor memtable.Cursor, shard
 // shardTime, and the retention time at which a live one expires, or 0. A malformed
 // record is live, so that it reaches a reader that reports it.
 func getExpiry(key, value []byte, shardTime *shardtime.Time) (expiresAt uint64, isLive bool) {
+	// Records and stubs start with their expiry time.
+	if len(value) == 0 || value[0] == 0 {
+		return 0, len(value) > 0
+	}
 	record, err := decodeHeader(value)
 	if err != nil || record.ExpiresAt == 0 {
-		return 0, len(value) > 0
+		return 0, true
 	}
 	kind := keyspace.GetKind(key)
 	switch {
@@ -271,6 +275,8 @@ func getExpiry(key, value []byte, shardTime *shardtime.Time) (expiresAt uint64, 
 		return shardTime.ToRetention(record.ExpiresAt), true
 	}
 }
+
+func (e *Engine) isLevel0Full(depth uint64) bool { return depth >= uint64(3*e.tuning.Level0Depth) }
 
 // WaitForCapacity precedes StageFlush. It waits until level 0 can take another table, and
 // fails if the disk has no space for the requests. Pebble itself never stalls an ingestion.
@@ -287,7 +293,7 @@ func (e *Engine) WaitForCapacity(ctx context.Context, requests []FlushRequest) e
 	}
 	for hasStalled := false; ; hasStalled = true {
 		e.mutex.Lock()
-		isDeep, changed := e.stats.Level0Depth >= uint64(3*e.tuning.Level0Depth), e.statsChanged
+		isDeep, changed := e.isLevel0Full(e.stats.Level0Depth), e.statsChanged
 		// Without pending maintenance, waiting would not reduce the depth.
 		mustWait := isDeep && !e.scheduler.isIdle.Load()
 		if mustWait && !hasStalled {

@@ -33,6 +33,8 @@ type scheduler struct {
 	retryWakeup chan struct{}
 	// isIdle is false from a wakeup until no work remains.
 	isIdle atomic.Bool
+	// isLevel0Full is set while level 0 is too deep for another flush.
+	isLevel0Full atomic.Bool
 	// expiryCandidates may need a rewrite.
 	expiryCandidates shardQueue
 }
@@ -57,7 +59,13 @@ func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 
 // The scheduler is also the grant of every compaction.
 
-func (s *scheduler) Started()                                          { priority.LowerPermanently() }
+// Started keeps the normal priority while flushes wait for compactions, which other processes could then starve.
+func (s *scheduler) Started() {
+	if !s.isLevel0Full.Load() {
+		priority.LowerPermanently()
+	}
+}
+
 func (s *scheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
 func (s *scheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}
 

@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
-	"github.com/dorellpay/onelog/internal/storage/memtable"
 )
 
 // An entry is its owner, the key size, a flag for an omitted value, the key and the encoded record.
@@ -66,10 +65,20 @@ func New(size int64) *Cache {
 	}
 }
 
-// locateKey returns nil for a bucket that has no entry yet, unless this call allocates it.
+func (c *Cache) hashKey(key []byte) uint64 { return maphash.Bytes(c.seed, key) }
+
+func (c *Cache) getPosition(hash uint64) *atomic.Uint32 {
+	return &c.numbers[hash>>32*uint64(len(c.numbers))>>32]
+}
+
 func (c *Cache) locateKey(key []byte, allocates bool) (_ *bucket, tag uint8) {
-	hash := maphash.Bytes(c.seed, key)
-	position := &c.numbers[hash>>32*uint64(len(c.numbers))>>32]
+	hash := c.hashKey(key)
+	return c.locateBucket(hash, allocates), uint8(hash)
+}
+
+// locateBucket returns nil for a bucket that has no entry yet, unless this call allocates it.
+func (c *Cache) locateBucket(hash uint64, allocates bool) *bucket {
+	position := c.getPosition(hash)
 	number := position.Load()
 	if number == 0 && allocates && position.CompareAndSwap(0, reservedNumber) {
 		number = c.allocatedCount.Add(1)
@@ -79,9 +88,13 @@ func (c *Cache) locateKey(key []byte, allocates bool) (_ *bucket, tag uint8) {
 		position.Store(number)
 	}
 	if number == 0 || number == reservedNumber {
-		return nil, 0
+		return nil
 	}
-	return &c.slabs[number/slabBucketCount].Load()[number%slabBucketCount], uint8(hash)
+	// The compiler's own nil check would load the start of the slab, which misses the CPU's cache.
+	if slab := c.slabs[number/slabBucketCount].Load(); slab != nil {
+		return &slab[number%slabBucketCount]
+	}
+	return nil
 }
 
 // Get appends the encoded record of key to buffer, or returns nil. Unless hasValue, the
@@ -110,27 +123,6 @@ func (c *Cache) Add(owner Owner, key, record []byte, hasValue bool) {
 	}
 }
 
-// AddTable must follow the flush of table, before that is dropped. It adds no new key
-// with an expiry, because most of those are tokens that nobody reads again.
-func (c *Cache) AddTable(owner Owner, table *memtable.Table) {
-	for key, encoded := range table.ListEntries() {
-		if !keyspace.GetKind(key).IsCached() {
-			continue
-		}
-		record, _ := keyspace.DecodeRecord(encoded)
-		isAdmitted := record.Version != 0 && record.ExpiresAt == 0
-		b, tag := c.locateKey(key, isAdmitted)
-		if b == nil {
-			continue
-		}
-		b.mutex.Lock()
-		if b.removeKey(tag, owner, key) || isAdmitted {
-			b.appendEntry(tag, owner, key, encoded, true)
-		}
-		b.mutex.Unlock()
-	}
-}
-
 // findEntry returns an index of -1, and the end of the entries, if key is absent.
 func (b *bucket) findEntry(tag uint8, owner Owner, key []byte) (index, offset int) {
 	for index, size := range b.sizes[:b.count] {
@@ -148,6 +140,10 @@ func (b *bucket) getUsedSize() (size int) {
 		size += int(entrySize)
 	}
 	return size
+}
+
+func (b *bucket) hasRoom(entrySize int) bool {
+	return b.count < maxEntryCount && b.getUsedSize()+entrySize <= len(b.data)
 }
 
 func (b *bucket) removeKey(tag uint8, owner Owner, key []byte) (wasPresent bool) {
@@ -176,7 +172,7 @@ func (b *bucket) appendEntry(tag uint8, owner Owner, key, encoded []byte, hasVal
 	if err != nil || record.Version == 0 || size > maxEntrySize {
 		return
 	}
-	for b.count == maxEntryCount || b.getUsedSize()+size > len(b.data) {
+	for !b.hasRoom(size) {
 		b.removeEntry(0, 0)
 	}
 	entry := b.data[b.getUsedSize():]

@@ -75,3 +75,31 @@ func TestCache_KeepsCountersAndVersionsButNoTokens(t *testing.T) {
 	encoded, _ = cache.Get(nil, owner, newKey("token"))
 	require.Nil(t, encoded)
 }
+
+func TestAddTable_OfNewKeysLeavesTheKeysInUse(t *testing.T) {
+	const balanceCount = 10_000
+	cache, owner := New(4<<20), NewOwner()
+	flushKeys := func(prefix string, count int) {
+		table := memtable.New()
+		for index := range count {
+			table.Put(newKey(fmt.Sprint(prefix, index)), keyspace.AppendRecord(nil, keyspace.Record{Version: 1, Value: make([]byte, 48)}))
+		}
+		cache.AddTable(owner, table)
+	}
+	countCachedKeys := func(prefix string) (cachedCount int) {
+		for index := range balanceCount {
+			if encoded, _ := cache.Get(nil, owner, newKey(fmt.Sprint(prefix, index))); encoded != nil {
+				cachedCount++
+			}
+		}
+		return cachedCount
+	}
+	flushKeys("balance", balanceCount)
+	flushKeys("imported", 20*balanceCount)
+	require.Greater(t, countCachedKeys("balance"), balanceCount*8/10)
+	// Keys that are written repeatedly still enter a full cache.
+	for range 3 {
+		flushKeys("counter", balanceCount)
+	}
+	require.Greater(t, countCachedKeys("counter"), balanceCount*9/10)
+}
