@@ -63,12 +63,18 @@ type routedCall struct {
 	response *onelogv1.Response
 }
 
+type peerState struct {
+	txn.Peer
+	// overloadedUntil is a time of worker.now.
+	overloadedUntil int64
+}
+
 // callState is a worker's part in the calls between shards.
 type callState struct {
-	budgets [request.ClassCount]callBudget
-	// silentShards have answered no call since one has timed out. Calls of request.ClassParticipant to them
-	// use silentBudget, so the transactions of a copyset without a majority take no room from others.
-	silentShards map[uint32]bool
+	budgets [budgetCount]callBudget
+	// peers is indexed by shard ID. Calls of request.ClassParticipant to a silent one use
+	// silentBudget, so the transactions of a copyset without a majority take no room from others.
+	peers        []peerState
 	silentBudget callBudget
 	direct       directTable
 	channels     channelSet
@@ -82,10 +88,10 @@ type callState struct {
 }
 
 func (q *callState) initialize(shardCount uint32) {
-	for _, budget := range []*callBudget{&q.budgets[request.ClassParticipant], &q.budgets[request.ClassInternal], &q.silentBudget} {
+	for _, budget := range []*callBudget{&q.budgets[request.ClassParticipant], &q.budgets[request.ClassInternal], &q.budgets[largeCallBudget], &q.silentBudget} {
 		budget.bytesByShard = make([]int32, shardCount+1)
 	}
-	q.silentShards, q.direct.leaderIDs = map[uint32]bool{}, make([]uint32, shardCount+1)
+	q.peers, q.direct.leaderIDs = make([]peerState, shardCount+1), make([]uint32, shardCount+1)
 	q.channels.byConnection, q.channels.byNode = map[*mesh.Connection]*callChannel{}, map[uint32]*callChannel{}
 }
 
@@ -146,18 +152,20 @@ func (w *worker) resumeRoutedCall(routed *routedCall) {
 func (w *worker) resumeCall(pending *pendingCall, response *onelogv1.Response) {
 	if pending.budget != nil {
 		pending.budget.releaseBytes(pending.target, pending.size)
-		w.calls.recordResponse(pending.target, response.Error)
+		w.recordResponse(pending, response)
 	}
 	pending.source.ResumeCall(&pending.call, response)
 	w.markShardDirty(pending.source.GetShard())
 }
 
-func (q *callState) recordResponse(target uint32, failure *onelogv1.Error) {
-	if failure.GetCode() != onelogv1.ErrorCode_ERROR_CODE_TIMEOUT || failure.Reason == request.ReasonKeyLocked {
-		delete(q.silentShards, target)
-		return
+func (w *worker) recordResponse(pending *pendingCall, response *onelogv1.Response) {
+	peer, failure := &w.calls.peers[pending.target], response.Error
+	if peer.IsSilent = failure.GetCode() == onelogv1.ErrorCode_ERROR_CODE_TIMEOUT && failure.Reason != request.ReasonKeyLocked; !peer.IsSilent {
+		peer.AnsweredAt = w.now
 	}
-	q.silentShards[target] = true
+	if failure.GetCode() == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED && pending.budget == &w.calls.budgets[request.ClassParticipant] {
+		peer.overloadedUntil = w.now + txn.CallTimeout.Milliseconds()
+	}
 }
 
 // admitCall finds the shard that a call goes to, and charges it.
@@ -182,8 +190,8 @@ func (w *worker) admitCall(pending *pendingCall, message *onelogv1.Request) (enc
 	encodedSize = message.SizeVT()
 	// The request is held in both its forms.
 	target, size := keyspace.GetShard(slot, w.store.shardCount), taskOverhead+2*encodedSize+resultSize
-	budget, limit, reason := &w.calls.budgets[class], w.queueLimit/shardClassDivisor, request.ReasonWorkerLimit
-	if class == request.ClassParticipant && w.calls.silentShards[target] {
+	budget, limit, reason := &w.calls.budgets[selectBudget(class, size)], w.queueLimit/shardClassDivisor, request.ReasonWorkerLimit
+	if class == request.ClassParticipant && w.calls.peers[target].IsSilent {
 		budget, limit, reason = &w.calls.silentBudget, limit/silentBudgetDivisor, request.ReasonShardLimit
 	}
 	isAcquired := budget.tryAcquire(target, size, limit)
@@ -221,5 +229,9 @@ func (n *Node) ExecuteCall(ctx context.Context, source uint32, call shard.Call) 
 // CountAbort implements shard.Host.
 func (w *worker) CountAbort() { w.store.node.metrics.abortCount.Add(1) }
 
-// IsShardSilent implements shard.Host.
-func (w *worker) IsShardSilent(shard uint32) bool { return w.calls.silentShards[shard] }
+// GetPeer implements shard.Host.
+func (w *worker) GetPeer(shard uint32) txn.Peer {
+	peer := w.calls.peers[shard]
+	peer.IsOverloaded = w.now < peer.overloadedUntil
+	return peer.Peer
+}

@@ -112,6 +112,9 @@ func (w *worker) Reply(task *shard.Task, response *onelogv1.Response) {
 	if response.Error != nil {
 		w.store.node.CountRefusal(response.Error.Reason)
 	}
+	if task.AsksForVote() {
+		response.QueueDelayMs += uint32(w.inputDelay.Milliseconds())
+	}
 	w.replies = append(w.replies, reply{task, response})
 }
 

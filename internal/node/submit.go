@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/dorellpay/onelog/internal/budget"
@@ -24,7 +25,19 @@ const (
 	maxScanCount = 1024
 	// taskOverhead approximates the memory of a request beside its keys and values.
 	taskOverhead = 512
+	// A few calls of request.ClassParticipant beyond maxSmallCallSize can fill a budget, so they have one of their own, at
+	// both of their ends. It follows the budgets of the classes.
+	maxSmallCallSize             = 16 << 10
+	largeCallBudget, budgetCount = int(request.ClassCount), int(request.ClassCount) + 1
 )
+
+// selectBudget returns the index of the budget for a task or call with a charge of size bytes.
+func selectBudget(class request.Class, size int) int {
+	if class == request.ClassParticipant && size > maxSmallCallSize {
+		return largeCallBudget
+	}
+	return int(class)
+}
 
 // Sink receives the response to a Call, exactly once.
 type Sink = shard.Sink
@@ -97,6 +110,9 @@ func (s *store) initializeTask(task *shard.Task, call *Call, now int64) {
 	task.SetAccount(call.Account, call.ReservedSize)
 	task.Shard, task.Class, task.Sink, task.Size = call.Shard, call.Class, call.Sink, taskOverhead
 	task.Context, task.ArrivedAt, task.TimeoutMs, task.ClientLoad = call.Context, now, call.TimeoutMs, call.ClientLoad
+	if timeoutMs := call.Request.Step.GetTimeoutMs(); timeoutMs != 0 {
+		task.TimeoutMs = min(timeoutMs, cmp.Or(task.TimeoutMs, timeoutMs))
+	}
 	for _, operation := range call.Request.Operations {
 		task.Size += len(operation.Key) + len(operation.Value) + len(operation.ExpectedValue)
 	}
@@ -111,7 +127,7 @@ func (s *store) newAdmissionRefusal(reason onelogv1.RefusalReason) *onelogv1.Res
 	return response
 }
 
-// taskLoad is the number of a worker's tasks of one class, and the sum of their sizes.
+// taskLoad is the number of a worker's tasks in one budget, and the sum of their sizes.
 type taskLoad struct{ count, size int }
 
 func (l *taskLoad) addTasks(count, size int) { l.count, l.size = l.count+count, l.size+size }
@@ -149,7 +165,7 @@ func (w *worker) admitTask(task *shard.Task) onelogv1.RefusalReason {
 	} else if task.Class != request.ClassClient {
 		countLimit, byteLimit = maxAdmittedCount/shardClassDivisor, w.queueLimit/shardClassDivisor
 	}
-	load := &w.admitted[task.Class]
+	load := &w.admitted[selectBudget(task.Class, task.Size)]
 	if w.closed || load.count >= countLimit || load.size >= byteLimit {
 		return request.ReasonWorkerLimit
 	}

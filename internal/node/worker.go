@@ -81,7 +81,7 @@ type worker struct {
 	mutex      sync.Mutex
 	inbox      inbox
 	intake     intake
-	admitted   [request.ClassCount]taskLoad
+	admitted   [budgetCount]taskLoad
 	frameBytes int
 	closed     bool
 
@@ -128,6 +128,8 @@ type worker struct {
 	sealTimeout time.Duration
 	// cycleTime is the start of the cycle, since that of the worker.
 	cycleTime time.Duration
+	// busyTime is that of loop at the start of the cycle. The cycle's input may have waited for inputDelay, which the previous one took.
+	busyTime, inputDelay time.Duration
 	// hadInput is set if anything happened since the last tick.
 	hadInput bool
 }
@@ -214,7 +216,8 @@ func (w *worker) run() {
 		if w.now, now = w.store.transport.GetElapsedMilli(), time.Since(startTime); now-previous > maxCycleGap {
 			w.checkFenceAfterPause()
 		}
-		w.cycleTime = now
+		busyTime := w.loop.GetBusyTime()
+		w.cycleTime, w.busyTime, w.inputDelay = now, busyTime, busyTime-w.busyTime
 		w.streams.SetTime(now)
 		w.handleInput(input)
 		if now >= tickTime {
@@ -429,11 +432,11 @@ func (w *worker) deliverReplies() {
 	if len(w.replies) == 0 {
 		return
 	}
-	var released [request.ClassCount]taskLoad
+	var released [budgetCount]taskLoad
 	var servedCount uint64
 	for _, finished := range w.replies {
 		servedCount += countIf(finished.response.Error == nil)
-		released[finished.task.Class].addTasks(1, finished.task.Size)
+		released[selectBudget(finished.task.Class, finished.task.Size)].addTasks(1, finished.task.Size)
 		finished.response.Id = finished.task.Request.Id
 		finished.task.Sink.Reply(finished.response)
 		finished.task.ReleaseMemory()
@@ -443,8 +446,8 @@ func (w *worker) deliverReplies() {
 		w.health.CallCount.Add(uint64(callCount))
 	}
 	w.mutex.Lock()
-	for class, load := range released {
-		w.admitted[class].addTasks(-load.count, -load.size)
+	for index, load := range released {
+		w.admitted[index].addTasks(-load.count, -load.size)
 	}
 	w.mutex.Unlock()
 	clear(w.replies)

@@ -14,19 +14,23 @@ const maxCallRunCount = 7
 // backlog holds the admitted tasks that StartTasks has not reached. The tasks of light clients
 // do not wait behind a flood: they have a queue of their own, which gets every second start.
 // Calls of other shards overtake both, because their transactions have begun, and hold locks and memory elsewhere.
+// Among them, the steps that end or query a transaction go first. Their number is bounded by what the others have
+// begun, and behind a queue of prepares they would keep locks, and cause queries that add to the queue.
 type backlog struct {
-	common, light, calls fifo.Queue[*Task]
-	isLightNext          bool
+	common, light, calls, resolutions fifo.Queue[*Task]
+	isLightNext                       bool
 	// callRunCount counts the calls since the last request of a client.
 	callRunCount int
 }
 
 func (b *backlog) getCount() int {
-	return b.common.GetCount() + b.light.GetCount() + b.calls.GetCount()
+	return b.common.GetCount() + b.light.GetCount() + b.calls.GetCount() + b.resolutions.GetCount()
 }
 
 func (b *backlog) pushTask(task *Task, isLight bool) {
 	switch {
+	case task.Class == request.ClassInternal:
+		b.resolutions.Push(task)
 	case task.Class != request.ClassClient:
 		b.calls.Push(task)
 	case isLight && (b.light.GetCount() > 0 || b.common.GetCount() >= minOvertakenCount):
@@ -38,8 +42,10 @@ func (b *backlog) pushTask(task *Task, isLight bool) {
 
 // popTask needs a task in any queue.
 func (b *backlog) popTask() *Task {
-	if count := b.calls.GetCount(); count > 0 && (b.callRunCount < maxCallRunCount || count == b.getCount()) {
-		b.callRunCount++
+	if count := b.calls.GetCount() + b.resolutions.GetCount(); count > 0 && (b.callRunCount < maxCallRunCount || count == b.getCount()) {
+		if b.callRunCount++; b.resolutions.GetCount() > 0 {
+			return b.resolutions.Pop()
+		}
 		return b.calls.Pop()
 	}
 	b.callRunCount = 0

@@ -20,5 +20,5 @@ func TestBacklog_StartsCallsFirstButStarvesNoClient(t *testing.T) {
 	for b.getCount() > 0 {
 		order.WriteByte(b.popTask().Class.String()[0])
 	}
-	require.Equal(t, "pppppppcpiiiiiiciicccccc", order.String())
+	require.Equal(t, "iiiiiiicippppppcppcccccc", order.String())
 }

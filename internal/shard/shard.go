@@ -10,6 +10,7 @@ import (
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/txn"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -39,8 +40,8 @@ type Host interface {
 	ComputeChecksum(s *Shard)
 	// Call delivers call.Request or call.Step, and then calls s.ResumeCall exactly once, unless the worker stops.
 	Call(s *Shard, call Call)
-	// IsShardSilent reports whether the latest call to shard has timed out without any answer.
-	IsShardSilent(shard uint32) bool
+	// GetPeer describes the latest calls to shard.
+	GetPeer(shard uint32) txn.Peer
 	// CountAbort counts an attempt of a transaction that its home repeats.
 	CountAbort()
 	// Reply ends a task.

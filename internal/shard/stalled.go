@@ -48,7 +48,7 @@ func (s *Shard) refuseStalledTasks() (hasRefused bool) {
 func (s *Shard) recordWaitingTick(task *Task) (mustRefuse bool) {
 	task.stallTickCount = min(task.stallTickCount+1, maxStallTickCount)
 	isStalled := task.stallTickCount == maxStallTickCount && task.Size <= maxStalledSize ||
-		task.Transaction != nil && task.Transaction.HasPartIn(s.host.IsShardSilent)
+		task.Transaction != nil && task.Transaction.HasPartIn(s.isShardSilent)
 	holder, isHolder := task.Sink.(MemoryHolder)
 	return isStalled && task.Class == request.ClassClient && isHolder && holder.IsShortOfMemory()
 }

@@ -8,6 +8,15 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
+// startQueuedTask takes a task from the backlog.
+func (s *Shard) startQueuedTask(task *Task) {
+	if s.measureQueueDelay(task); task.AsksForVote() && s.IsReadyLeader() && s.hasWaitedTooLong(task) {
+		s.refuseTask(task, request.ReasonShardBacklog, "parts of transactions arrive faster than shard %d finishes them")
+	} else {
+		s.startTask(task)
+	}
+}
+
 // startTask runs for a new task, and again after each wait. The replica's role decides first, and then the task's class.
 func (s *Shard) startTask(task *Task) {
 	if task.IsAbandoned(s.host.GetElapsedMilli()) {

@@ -58,6 +58,8 @@ type Task struct {
 	// term is the term of leadership in which a read began, or 0 if it needs no confirmation.
 	term       uint64
 	fetchCount int
+	// queueDelayMs is the time from the arrival to the end of the last wait in the backlog or for a lock.
+	queueDelayMs uint32
 	// waitTickCount belongs to addWaitTicks, voteTickCount to addVoteTicks, and stallTickCount to recordWaitingTick.
 	waitTickCount, voteTickCount, stallTickCount uint8
 	// A scan reads a view at viewTime, and must not show what expires by scanTime.
@@ -97,7 +99,7 @@ func (s *Shard) StartTasks(quotaBytes int) (startedBytes int, hasBacklog bool) {
 	for s.backlog.getCount() > 0 && (startedBytes < quotaBytes || !s.IsActive()) {
 		task := s.backlog.popTask()
 		startedBytes += task.Size
-		s.startTask(task)
+		s.startQueuedTask(task)
 	}
 	return startedBytes, s.backlog.getCount() > 0
 }
@@ -275,6 +277,7 @@ func (s *Shard) finishTask(task *Task, response *onelogv1.Response) {
 		s.finishRetries(task, response)
 	}
 	s.releaseTask(task)
+	task.reportQueueDelay(response)
 	if response.Error == nil {
 		if task.IsWrite() {
 			s.writeCount++

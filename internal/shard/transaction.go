@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"time"
+
+	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/txn"
@@ -14,9 +17,16 @@ const longWaitTicks = 2
 
 // WaitObserver is a Sink that counts its tasks as load.
 type WaitObserver interface {
-	// ObserveLongWait precedes Reply at most once, on the same goroutine. The task waits for
-	// another shard or for its transaction, so no refusal of other requests would speed it up.
+	// ObserveLongWait precedes Reply at most once, on the same goroutine. The task waits for a lock,
+	// or for a shard that answers nothing, so no refusal of other requests would speed it up.
 	ObserveLongWait()
+}
+
+// QueueObserver is a Sink that admits its tasks by their queues.
+type QueueObserver interface {
+	// ObserveParticipantQueue precedes Reply at most once, on the same goroutine. delay is the longest
+	// wait that a participant of the task's transaction has reported, for the part with slot.
+	ObserveParticipantQueue(slot uint16, delay time.Duration)
 }
 
 // transactionHost implements txn.Host, and keeps those methods from the shard's callers.
@@ -47,7 +57,22 @@ func (s transactionHost) ReserveVotes(t *txn.Transaction, size int) *onelogv1.Re
 	return nil
 }
 
-func (s transactionHost) IsShardSilent(shard uint32) bool { return s.host.IsShardSilent(shard) }
+func (s transactionHost) GetPeer(shard uint32) txn.Peer { return s.host.GetPeer(shard) }
+
+func (s transactionHost) GetTimeoutMs(t *txn.Transaction) (timeoutMs uint32, isAbandoned bool) {
+	task, now := t.Owner.(*Task), s.host.GetElapsedMilli()
+	if task.TimeoutMs != 0 && task.getRules().obeysTimeout {
+		timeoutMs = uint32(max(task.ArrivedAt+int64(task.TimeoutMs)-now, 1))
+	}
+	return timeoutMs, task.IsAbandoned(now)
+}
+
+func (s *Shard) isShardSilent(shard uint32) bool { return s.host.GetPeer(shard).IsSilent }
+
+// hasStoppedAnswering is meaningful only for a shard that has had a call for longWaitTicks.
+func (s *Shard) hasStoppedAnswering(shard uint32) bool {
+	return s.host.GetElapsedMilli()-s.host.GetPeer(shard).AnsweredAt >= longWaitTicks*consensus.TickInterval.Milliseconds()
+}
 
 func (s transactionHost) CountAbort() { s.host.CountAbort() }
 
@@ -128,26 +153,54 @@ func (s *Shard) beginAttempt(task *Task) {
 		s.refuseTask(task, request.ReasonParticipantFailed, "shard %d has too many commits that other shards have not acknowledged")
 	default:
 		if t.Owner == nil {
-			t.Owner, t.Priority = task, lock.NewPriority(s.host.GetClusterTime())
+			t.Owner, t.Priority, t.IsLarge = task, lock.NewPriority(s.host.GetClusterTime()), task.Size > maxStalledSize
 		}
 		if waiter := task.GetWaiter(); waiter != nil {
 			t.Priority = waiter.Priority
 		}
 		task.fetchCount, task.voteTickCount = 0, 0
-		if t.HasPartIn(s.host.IsShardSilent) {
+		if t.HasPartIn(s.isShardSilent) {
 			task.addVoteTicks(longWaitTicks)
+			task.addWaitTicks(longWaitTicks)
 		}
 		t.Origin = l.evaluator.EncodeOrigin(&task.Task, s.GetMembership().HistoryNumber)
 		l.coordinator.BeginAttempt(t)
 	}
 }
 
+// hasWaitedTooLong leaves half of its caller's timeout to the rest of a step's transaction.
+// Otherwise a full queue would start each step just in time to be aborted.
 func (s *Shard) hasWaitedTooLong(task *Task) bool {
 	limitMs := int64(txn.MaxWaitMs)
-	if task.Request.Step != nil {
-		limitMs = txn.MaxStepWaitMs
+	if step := task.Request.Step; step != nil {
+		if limitMs = txn.MaxStepWaitMs; step.TimeoutMs != 0 {
+			limitMs = min(limitMs, int64(step.TimeoutMs/2))
+		}
 	}
 	return s.host.GetElapsedMilli()-task.ArrivedAt > limitMs
+}
+
+// AsksForVote reports whether the task is a prepare or a lock.
+func (t *Task) AsksForVote() bool {
+	return t.Class == request.ClassParticipant && t.Request.Step != nil
+}
+
+// measureQueueDelay takes a task that leaves the backlog or the queue of a lock.
+func (s *Shard) measureQueueDelay(task *Task) {
+	task.queueDelayMs = uint32(max(s.host.GetElapsedMilli()-task.ArrivedAt, 0))
+}
+
+// reportQueueDelay passes the wait of a step to its home, and there to the transaction's sink. A lock that
+// has outlasted the wait may be that of a failed home, so it is no queue.
+func (t *Task) reportQueueDelay(response *onelogv1.Response) {
+	if t.AsksForVote() && response.Error.GetReason() != request.ReasonKeyLocked {
+		response.QueueDelayMs = t.queueDelayMs
+	} else if t.Transaction != nil && t.Transaction.LongestQueue.DelayMs != 0 {
+		if observer, ok := t.Sink.(QueueObserver); ok {
+			queue := t.Transaction.LongestQueue
+			observer.ObserveParticipantQueue(queue.Slot, time.Duration(queue.DelayMs)*time.Millisecond)
+		}
+	}
 }
 
 // addWaitTicks takes a task that waits for a lock or for another shard, and tells its sink once that wait is long.
@@ -162,12 +215,12 @@ func (t *Task) addWaitTicks(tickCount uint8) {
 	}
 }
 
-// addVoteTicks is addWaitTicks for an attempt. A long one loses its reservation, which would pass a failure on to the home's key.
-func (t *Task) addVoteTicks(tickCount uint8) {
-	t.addWaitTicks(tickCount)
+// addVoteTicks takes an attempt that waits for other shards. A long one loses its reservation, which would pass a failure on to the home's key.
+func (t *Task) addVoteTicks(tickCount uint8) (isLong bool) {
 	if t.voteTickCount = min(t.voteTickCount+tickCount, longWaitTicks); t.voteTickCount == longWaitTicks {
 		t.LeaveQueues()
 	}
+	return t.voteTickCount == longWaitTicks
 }
 
 // startRead runs on a ready leader.
@@ -235,7 +288,9 @@ func (s *Shard) resumeParked() {
 	participant := s.leader.participant
 	for ready := participant.Locks.TakeReady(); len(ready) > 0; ready = participant.Locks.TakeReady() {
 		for _, waiter := range ready {
-			s.startTask(waiter.Owner.(*Task))
+			task := waiter.Owner.(*Task)
+			s.measureQueueDelay(task)
+			s.startTask(task)
 		}
 	}
 	participant.SendWounds()
@@ -261,8 +316,9 @@ func (s *Shard) tickTransactions() (isBusy bool) {
 		isBusy = true
 	}
 	for t := range l.coordinator.ListAttempts() {
-		if !t.HasVotes() {
-			t.Owner.(*Task).addVoteTicks(1)
+		// A wait for shards that answer other calls is a queue, and remains load.
+		if task := t.Owner.(*Task); !t.HasVotes() && task.addVoteTicks(1) && t.AwaitsShard(s.hasStoppedAnswering) {
+			task.addWaitTicks(longWaitTicks)
 		}
 		isBusy = true
 	}

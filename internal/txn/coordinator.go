@@ -22,8 +22,9 @@ type Host interface {
 	CancelLockWait(t *Transaction) bool
 	// ReserveVotes charges votes of size bytes to a transaction's request. Unless it returns nil, that response ends the request.
 	ReserveVotes(t *Transaction, size int) *onelogv1.Response
-	// IsShardSilent reports whether a shard has stopped answering.
-	IsShardSilent(shard uint32) bool
+	GetPeer(shard uint32) Peer
+	// GetTimeoutMs returns how long the transaction's caller still waits, or 0 if it has no timeout.
+	GetTimeoutMs(t *Transaction) (timeoutMs uint32, isAbandoned bool)
 	// CountAbort counts an attempt that is repeated.
 	CountAbort()
 }
@@ -68,24 +69,34 @@ func (c *Coordinator) BeginAttempt(t *Transaction) {
 	t.attemptID, t.phase, t.isWounded, t.decision = max(rand.Uint64(), 1), phaseVoting, false, nil
 	c.attempts.AddValue(t.attemptID, t)
 	for index := range t.parts {
-		t.parts[index].vote = vote{}
+		t.parts[index].vote, t.parts[index].isAwaited = vote{}, false
 	}
 	c.requestMissingVotes(t)
 }
 
 // requestMissingVotes begins a round, or ends the voting. The parts of a large transaction may not fit the budgets of
 // the nodes at once, so one that is refused for overload gets another round if any other has voted in this one.
+// In any other transaction such a refusal is final, because its shard has too much work.
 // A round takes no further part once the results may exceed their limit. If they do, the home fails without the missing votes.
 func (c *Coordinator) requestMissingVotes(t *Transaction) {
 	t.pendingCount, t.hasNewVote, t.refusal = 0, false, nil
 	resultSize := t.GetVoteBytes()
-	// Silent shards get a round of their own, so that no other part holds locks while they time out.
-	isSilent := func(p part) bool { return !p.hasVote() && c.host.IsShardSilent(p.shard) }
-	asksOnlySilent := len(t.parts) > 1 && slices.ContainsFunc(t.parts, isSilent)
+	// Slow shards get a round of their own, so that no other part logs an intent and holds locks while they refuse or time out.
+	isSlow := func(p part) bool {
+		peer := c.host.GetPeer(p.shard)
+		return !p.hasVote() && (peer.IsSilent || peer.IsOverloaded)
+	}
+	asksOnlySlow := len(t.parts) > 1 && slices.ContainsFunc(t.parts, isSlow)
+	timeoutMs, isAbandoned := c.host.GetTimeoutMs(t)
+	if isAbandoned {
+		c.abortAttempt(t)
+		c.host.ResumeTransaction(t)
+		return
+	}
 	for index := range t.parts {
-		if p := &t.parts[index]; !p.hasVote() && resultSize <= request.MaxResultSize && (!asksOnlySilent || isSilent(*p)) {
+		if p := &t.parts[index]; !p.hasVote() && resultSize <= request.MaxResultSize && (!asksOnlySlow || isSlow(*p)) {
 			t.pendingCount, resultSize = t.pendingCount+1, resultSize+int(p.maxResultSize)
-			c.requestVote(t, p)
+			c.requestVote(t, p, timeoutMs)
 		}
 	}
 	if t.pendingCount == 0 {
@@ -119,14 +130,14 @@ func (c *Coordinator) reserveVotes(t *Transaction) (isReserved bool) {
 	return t.refusal == nil
 }
 
-func (c *Coordinator) requestVote(t *Transaction, p *part) {
+func (c *Coordinator) requestVote(t *Transaction, p *part, timeoutMs uint32) {
 	attemptID, stepType := t.attemptID, request.Prepare
 	if t.isRead {
 		stepType = request.Lock
 	}
 	step := newStep(stepType, p.slot, attemptID, 0)
 	step.Operations, step.MaxResultSize, step.SenderSlot, step.Priority = p.operations, p.maxResultSize, t.homeSlot, t.Priority
-	step.Origin = t.Origin
+	step.Origin, step.TimeoutMs, p.isAwaited = t.Origin, timeoutMs, true
 	c.host.SendStep(request.ClassParticipant, step, func(vote *onelogv1.Response) { c.handleVote(t, p, attemptID, vote) })
 }
 
@@ -134,6 +145,11 @@ func (c *Coordinator) handleVote(t *Transaction, p *part, attemptID uint64, vote
 	isCurrent, isValid := t.hasAttempt(attemptID), isValidVote(vote, len(p.operations))
 	if vote.Outcome == request.Unknown || vote.IntentId != 0 && (!isCurrent || !isValid) {
 		c.abortPart(t, p, attemptID, vote.IntentId)
+	}
+	if isCurrent {
+		if p.isAwaited = false; vote.QueueDelayMs > t.LongestQueue.DelayMs {
+			t.LongestQueue = QueueDelay{p.slot, vote.QueueDelayMs}
+		}
 	}
 	switch requiredSize := vote.Error.GetRequiredResultSize(); {
 	case !isCurrent:
@@ -145,7 +161,7 @@ func (c *Coordinator) handleVote(t *Transaction, p *part, attemptID uint64, vote
 		c.endStep(t)
 	case vote.Outcome == request.Unknown && vote.Error.GetCode() != onelogv1.ErrorCode_ERROR_CODE_TIMEOUT:
 		c.repeatAttempt(t)
-	case vote.Outcome == request.NotApplied && vote.Error.GetCode() == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED:
+	case t.IsLarge && vote.Outcome == request.NotApplied && vote.Error.GetCode() == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED:
 		t.refusal = newParticipantRefusal(p.shard, vote.Error)
 		c.endStep(t)
 	default:
@@ -274,7 +290,7 @@ func (c *Coordinator) EndAttempt(t *Transaction, response *onelogv1.Response) (i
 	}
 	for index := range t.parts {
 		if p := &t.parts[index]; p.vote.intentID != 0 {
-			t.pendingCount++
+			t.pendingCount, p.isAwaited = t.pendingCount+1, true
 			c.host.SendStep(request.ClassInternal, newStep(request.Unlock, p.slot, attemptID, p.vote.intentID), onResponse)
 		}
 	}

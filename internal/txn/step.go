@@ -15,7 +15,7 @@ type Caller interface {
 type Step struct {
 	Type                                        onelogv1.Step_Type
 	Slot, SenderSlot                            uint16
-	MaxResultSize                               uint32
+	MaxResultSize, TimeoutMs                    uint32
 	AttemptID, IntentID, Priority, PreparedAtMs uint64
 	// Operations and Origin must not change until the response.
 	Operations []*onelogv1.Operation
@@ -31,7 +31,7 @@ type StepMessage struct {
 // BuildRequest overwrites the request that it has returned before.
 func (m *StepMessage) BuildRequest(step *Step) *onelogv1.Request {
 	m.step = onelogv1.Step{
-		Type: step.Type, Slot: uint32(step.Slot), SenderSlot: uint32(step.SenderSlot),
+		Type: step.Type, Slot: uint32(step.Slot), SenderSlot: uint32(step.SenderSlot), TimeoutMs: step.TimeoutMs,
 		AttemptId: step.AttemptID, IntentId: step.IntentID, Priority: step.Priority, PreparedAtMs: step.PreparedAtMs, Origin: step.Origin,
 	}
 	m.request = onelogv1.Request{Step: &m.step, Operations: step.Operations, MaxResultSize: step.MaxResultSize}

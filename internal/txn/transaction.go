@@ -22,6 +22,20 @@ const (
 	MaxStepWaitMs = 800
 )
 
+// Peer is what the calls of a worker have shown of another shard.
+type Peer struct {
+	// AnsweredAt is the time of the latest response other than a timeout, in the worker's monotonic milliseconds.
+	AnsweredAt int64
+	// IsSilent is set if the latest call has timed out, and IsOverloaded if the shard has refused a small part for overload within CallTimeout.
+	IsSilent, IsOverloaded bool
+}
+
+// QueueDelay is the wait of a part in its shard.
+type QueueDelay struct {
+	Slot    uint16
+	DelayMs uint32
+}
+
 // phase is the progress of a transaction's current attempt.
 type phase uint8
 
@@ -40,7 +54,9 @@ type part struct {
 	shard uint32
 	slot  uint16
 	// firstIndex is that of the first operation in the request.
-	firstIndex    uint8
+	firstIndex uint8
+	// isAwaited is set from a prepare or lock until its response, and from an unlock on.
+	isAwaited     bool
 	operations    []*onelogv1.Operation
 	maxResultSize uint32
 	vote          vote
@@ -76,7 +92,11 @@ type Transaction struct {
 	// Priority is set before the first attempt, and later ones keep it.
 	Priority uint64
 	// Origin is set before each attempt, for its prepares. It may be nil.
-	Origin   []byte
+	Origin []byte
+	// LongestQueue is the highest delay that a vote has reported, in any attempt.
+	LongestQueue QueueDelay
+	// IsLarge is set if the parts together may exceed a budget for calls.
+	IsLarge  bool
 	homeSlot uint16
 	isRead   bool
 	parts    []part
@@ -134,6 +154,11 @@ func (t *Transaction) hasAttempt(attemptID uint64) bool {
 // HasPartIn reports whether matches accepts one of the other shards.
 func (t *Transaction) HasPartIn(matches func(shard uint32) bool) bool {
 	return slices.ContainsFunc(t.parts, func(p part) bool { return matches(p.shard) })
+}
+
+// AwaitsShard reports whether matches accepts a shard whose response to a step of the current attempt is outstanding.
+func (t *Transaction) AwaitsShard(matches func(shard uint32) bool) bool {
+	return slices.ContainsFunc(t.parts, func(p part) bool { return p.isAwaited && matches(p.shard) })
 }
 
 // GetAttemptID returns the ID of the current attempt.

@@ -1367,6 +1367,8 @@ type Step struct {
 	Priority uint64 `protobuf:"fixed64,6,opt,name=priority,proto3" json:"priority,omitempty"`
 	// Query and wound: the time of the intent, or 0 for a lock.
 	PreparedAtMs uint64 `protobuf:"varint,7,opt,name=prepared_at_ms,json=preparedAtMs,proto3" json:"prepared_at_ms,omitempty"`
+	// Prepare and lock: 0, or the time for which the transaction's caller still waits. Older releases ignore it.
+	TimeoutMs uint32 `protobuf:"varint,8,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	// Prepare, query and wound, from format version 6: the home's kv.Origin of the attempt, which the intent stores.
 	Origin        []byte `protobuf:"bytes,20,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1448,6 +1450,13 @@ func (x *Step) GetPriority() uint64 {
 func (x *Step) GetPreparedAtMs() uint64 {
 	if x != nil {
 		return x.PreparedAtMs
+	}
+	return 0
+}
+
+func (x *Step) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
 	}
 	return 0
 }
@@ -1818,6 +1827,8 @@ type Response struct {
 	Resolution *Resolution `protobuf:"bytes,12,opt,name=resolution,proto3" json:"resolution,omitempty"`
 	// Only for a Step: the ID of the new intent or lock. For a query, that of the intent which commits, or 0.
 	IntentId uint64 `protobuf:"varint,15,opt,name=intent_id,json=intentId,proto3" json:"intent_id,omitempty"`
+	// Only for a prepare or a lock: how long it has waited for its worker and for locks. Older releases send 0.
+	QueueDelayMs uint32 `protobuf:"varint,23,opt,name=queue_delay_ms,json=queueDelayMs,proto3" json:"queue_delay_ms,omitempty"`
 	// Only for a query: the home has not committed the intent, and would still have a stored result if it had.
 	IsAbortProven bool `protobuf:"varint,21,opt,name=is_abort_proven,json=isAbortProven,proto3" json:"is_abort_proven,omitempty"`
 	// Only within the idempotency record of a transaction across shards, from format version 6: its attempt ID and its decision.
@@ -1943,6 +1954,13 @@ func (x *Response) GetResolution() *Resolution {
 func (x *Response) GetIntentId() uint64 {
 	if x != nil {
 		return x.IntentId
+	}
+	return 0
+}
+
+func (x *Response) GetQueueDelayMs() uint32 {
+	if x != nil {
+		return x.QueueDelayMs
 	}
 	return 0
 }
@@ -3378,7 +3396,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x0fimport_position\x18\f \x01(\v2\x19.onelog.v1.ImportPositionR\x0eimportPosition\x12\x1e\n" +
 	"\vcall_age_ms\x18\r \x01(\rR\tcallAgeMs\x12\x17\n" +
 	"\ais_bulk\x18\x14 \x01(\bR\x06isBulk\x12#\n" +
-	"\x04step\x18\x0f \x01(\v2\x0f.onelog.v1.StepR\x04step\"\x8d\x03\n" +
+	"\x04step\x18\x0f \x01(\v2\x0f.onelog.v1.StepR\x04step\"\xac\x03\n" +
 	"\x04Step\x12(\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x14.onelog.v1.Step.TypeR\x04type\x12\x1d\n" +
 	"\n" +
@@ -3388,7 +3406,9 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\vsender_slot\x18\x05 \x01(\rR\n" +
 	"senderSlot\x12\x1a\n" +
 	"\bpriority\x18\x06 \x01(\x06R\bpriority\x12$\n" +
-	"\x0eprepared_at_ms\x18\a \x01(\x04R\fpreparedAtMs\x12\x16\n" +
+	"\x0eprepared_at_ms\x18\a \x01(\x04R\fpreparedAtMs\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\b \x01(\rR\ttimeoutMs\x12\x16\n" +
 	"\x06origin\x18\x14 \x01(\fR\x06origin\"\x8f\x01\n" +
 	"\x04Type\x12\x14\n" +
 	"\x10TYPE_UNSPECIFIED\x10\x00\x12\x10\n" +
@@ -3429,7 +3449,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12\x1b\n" +
 	"\tis_erased\x18\x0f \x01(\bR\bisErased\x12\x1d\n" +
 	"\n" +
-	"is_omitted\x18\x0e \x01(\bR\tisOmitted\"\xa8\x04\n" +
+	"is_omitted\x18\x0e \x01(\bR\tisOmitted\"\xce\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.onelog.v1.OutcomeR\aoutcome\x12+\n" +
@@ -3447,7 +3467,8 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"resolution\x18\f \x01(\v2\x15.onelog.v1.ResolutionR\n" +
 	"resolution\x12\x1b\n" +
-	"\tintent_id\x18\x0f \x01(\x04R\bintentId\x12&\n" +
+	"\tintent_id\x18\x0f \x01(\x04R\bintentId\x12$\n" +
+	"\x0equeue_delay_ms\x18\x17 \x01(\rR\fqueueDelayMs\x12&\n" +
 	"\x0fis_abort_proven\x18\x15 \x01(\bR\risAbortProven\x12\x1a\n" +
 	"\bdecision\x18\x14 \x01(\fR\bdecision\"b\n" +
 	"\n" +

@@ -277,6 +277,7 @@ func (m *Step) CloneVT() *Step {
 	r.SenderSlot = m.SenderSlot
 	r.Priority = m.Priority
 	r.PreparedAtMs = m.PreparedAtMs
+	r.TimeoutMs = m.TimeoutMs
 	if rhs := m.Origin; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -400,6 +401,7 @@ func (m *Response) CloneVT() *Response {
 	r.IsRanged = m.IsRanged
 	r.Resolution = m.Resolution.CloneVT()
 	r.IntentId = m.IntentId
+	r.QueueDelayMs = m.QueueDelayMs
 	r.IsAbortProven = m.IsAbortProven
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Result, len(rhs))
@@ -1266,6 +1268,9 @@ func (this *Step) EqualVT(that *Step) bool {
 	if this.PreparedAtMs != that.PreparedAtMs {
 		return false
 	}
+	if this.TimeoutMs != that.TimeoutMs {
+		return false
+	}
 	if string(this.Origin) != string(that.Origin) {
 		return false
 	}
@@ -1466,6 +1471,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.IsAbortProven != that.IsAbortProven {
+		return false
+	}
+	if this.QueueDelayMs != that.QueueDelayMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2817,6 +2825,11 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.TimeoutMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimeoutMs))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.PreparedAtMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreparedAtMs))
 		i--
@@ -3150,6 +3163,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QueueDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayMs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.IsAbortProven {
 		i--
@@ -4823,6 +4843,9 @@ func (m *Step) SizeVT() (n int) {
 	if m.PreparedAtMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreparedAtMs))
 	}
+	if m.TimeoutMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TimeoutMs))
+	}
 	l = len(m.Origin)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4994,6 +5017,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.IsAbortProven {
 		n += 3
+	}
+	if m.QueueDelayMs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueDelayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7376,6 +7402,25 @@ func (m *Step) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeoutMs", wireType)
+			}
+			m.TimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
@@ -8502,6 +8547,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAbortProven = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayMs", wireType)
+			}
+			m.QueueDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13608,6 +13672,25 @@ func (m *Step) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimeoutMs", wireType)
+			}
+			m.TimeoutMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TimeoutMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Origin", wireType)
@@ -14720,6 +14803,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsAbortProven = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayMs", wireType)
+			}
+			m.QueueDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueDelayMs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
