@@ -26,7 +26,15 @@ That message is built for the response, so the stored cancellation has no partit
 
 ## Cost
 
-Two bytes per omitted result, in the response and in the stored result. The previous release keeps the unknown field, so no format version is needed. Results that it has stored lack the mark until their retention ends.
+Two bytes per omitted result, in the response and in the stored result. The previous release keeps the unknown field, so no format version is needed.
+
+## Results that `992f56b7` has stored
+
+They lack the mark, so a resolve still reported the credited account as absent until their retention ended. Such a record has only a digest of its operations, so
+nothing tells an omitted result from an absent key. A resolve now marks every empty result in it, which claims nothing about the key. A repeat marks them by its operations.
+
+A record of this release that has an empty result says so with `marks_omitted_results`, at 3 bytes. A payment has none. Marking the empty results of all records would need no field,
+but a resolve could then never report an absent key. `TestStoredResult_TellsAnOmittedResultFromAnAbsentKey` covers both kinds of records.
 
 ## Tests
 

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/keyspace"
@@ -73,6 +74,9 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 	expiresAt := max(e.getMeasuredTime(), callStart) + request.GetRetentionMs(task.Request.Idempotency) + graceMs + maxDatingErrorMs
 	scratch.record = keyspace.AppendRecord(scratch.record[:0], keyspace.Record{Version: 1 + graceMs + maxDatingErrorMs, ExpiresAt: expiresAt, Value: fingerprint[:]})
 	scratch.record = appendResponse(scratch.record, storedResponse)
+	if slices.ContainsFunc(storedResponse.Results, isEmptyResult) {
+		scratch.record = appendResponse(scratch.record, &onelogv1.Response{MarksOmittedResults: true})
+	}
 	if task.Transaction != nil && task.Transaction.Origin != nil && storedResponse.Outcome == request.Applied {
 		scratch.record = appendStoredDecision(scratch.record, task, scratch)
 	}
@@ -136,14 +140,30 @@ func decodeResult(stored keyspace.Record, fingerprint [fingerprintSize]byte, ope
 	case len(stored.Value) < fingerprintSize || response.UnmarshalVT(stored.Value[fingerprintSize:]) != nil || !request.IsStorable(response):
 		// Only a damaged import, which earlier releases did not refuse, stores such a record.
 	case operations[0].Type == request.Resolve:
+		markOmittedResults(response, nil)
 		return newResolution(response, operations[0])
 	case response.Error.GetCode() == onelogv1.ErrorCode_ERROR_CODE_CANCELLED:
 		return response
 	case bytes.HasPrefix(stored.Value, fingerprint[:]) && fitsOperations(response, len(operations)):
-		response.IsReplayed, response.Decision = true, nil
+		markOmittedResults(response, operations)
+		response.IsReplayed, response.Decision, response.MarksOmittedResults = true, nil, false
 		return response
 	}
 	return NewRefusal(onelogv1.ErrorCode_ERROR_CODE_IDEMPOTENCY_MISMATCH, "the idempotency key was already used with other parameters")
+}
+
+func isEmptyResult(result *onelogv1.Result) bool { return result.Version == 0 && result.SizeVT() == 0 }
+
+// markOmittedResults completes a response that release 992f56b7 has stored, in which an omitted result equals that of an absent key.
+// Without the operations of the request, each such result counts as omitted, which claims nothing about its key.
+func markOmittedResults(stored *onelogv1.Response, operations []*onelogv1.Operation) {
+	for index, result := range stored.Results {
+		if !stored.MarksOmittedResults && isEmptyResult(result) {
+			// A failure has only the result of its operation, and FailedIndex is 0 otherwise.
+			index += int(stored.FailedIndex)
+			result.IsOmitted = index >= len(operations) || request.OmitsResult(operations, index)
+		}
+	}
 }
 
 // checkReplacement refuses an attempt that has found a record, if the record of an earlier

@@ -255,3 +255,28 @@ func TestRepeat_DatedByALaterClockGetsItsDeclineWithinTheRetention(t *testing.T)
 		require.NotEqual(t, request.Applied, shard.applyAttempt(delayMs, repeat).Outcome, "delay %d ms", delayMs)
 	}
 }
+
+func TestStoredResult_TellsAnOmittedResultFromAnAbsentKey(t *testing.T) {
+	shard := newTimedShard(t)
+	call := shard.startCall("payment", 1, shortRetentionMs)
+	call.Operations[0].OmitsResults = true
+	call.Operations = append(call.Operations, buildGet("{"+string(keyspace.GetPartitionKey(call.Operations[0].Key))+"}/absent"))
+	resolve := shard.startCall("payment", 0, shortRetentionMs)
+	resolve.Operations[0].Type = request.Resolve
+	listMarks := func(response *onelogv1.Response) (marks []bool) {
+		require.False(t, response.MarksOmittedResults)
+		for _, result := range response.Results {
+			marks = append(marks, result.IsOmitted)
+		}
+		return marks
+	}
+	for _, message := range []*onelogv1.Request{call, call, resolve} {
+		require.Equal(t, []bool{true, false}, listMarks(shard.applyAttempt(0, message)))
+	}
+
+	// Release 992f56b7 has stored two empty results.
+	fingerprint := computeFingerprint(call.Operations, &Scratch{})
+	stored := keyspace.Record{Value: appendResponse(fingerprint[:], newResponse(request.Applied, 2))}
+	require.Equal(t, []bool{true, false}, listMarks(decodeResult(stored, fingerprint, call.Operations)))
+	require.Equal(t, []bool{true, true}, listMarks(decodeResult(stored, fingerprint, resolve.Operations)))
+}

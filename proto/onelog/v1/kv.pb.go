@@ -1832,9 +1832,11 @@ type Response struct {
 	// Only for a query: the home has not committed the intent, and would still have a stored result if it had.
 	IsAbortProven bool `protobuf:"varint,21,opt,name=is_abort_proven,json=isAbortProven,proto3" json:"is_abort_proven,omitempty"`
 	// Only within the idempotency record of a transaction across shards, from format version 6: its attempt ID and its decision.
-	Decision      []byte `protobuf:"bytes,20,opt,name=decision,proto3" json:"decision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Decision []byte `protobuf:"bytes,20,opt,name=decision,proto3" json:"decision,omitempty"`
+	// Only within an idempotency record that has an empty result: every omitted result has is_omitted. Release 992f56b7 stored neither.
+	MarksOmittedResults bool `protobuf:"varint,22,opt,name=marks_omitted_results,json=marksOmittedResults,proto3" json:"marks_omitted_results,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -1977,6 +1979,13 @@ func (x *Response) GetDecision() []byte {
 		return x.Decision
 	}
 	return nil
+}
+
+func (x *Response) GetMarksOmittedResults() bool {
+	if x != nil {
+		return x.MarksOmittedResults
+	}
+	return false
 }
 
 // Resolution is the final outcome of an idempotency key.
@@ -3449,7 +3458,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x03key\x18\x05 \x01(\fR\x03key\x12\x1b\n" +
 	"\tis_erased\x18\x0f \x01(\bR\bisErased\x12\x1d\n" +
 	"\n" +
-	"is_omitted\x18\x0e \x01(\bR\tisOmitted\"\xce\x04\n" +
+	"is_omitted\x18\x0e \x01(\bR\tisOmitted\"\x82\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x12.onelog.v1.OutcomeR\aoutcome\x12+\n" +
@@ -3470,7 +3479,8 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\tintent_id\x18\x0f \x01(\x04R\bintentId\x12$\n" +
 	"\x0equeue_delay_ms\x18\x17 \x01(\rR\fqueueDelayMs\x12&\n" +
 	"\x0fis_abort_proven\x18\x15 \x01(\bR\risAbortProven\x12\x1a\n" +
-	"\bdecision\x18\x14 \x01(\fR\bdecision\"b\n" +
+	"\bdecision\x18\x14 \x01(\fR\bdecision\x122\n" +
+	"\x15marks_omitted_results\x18\x16 \x01(\bR\x13marksOmittedResults\"b\n" +
 	"\n" +
 	"Resolution\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x12.onelog.v1.OutcomeR\aoutcome\x12&\n" +

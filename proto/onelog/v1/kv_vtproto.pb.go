@@ -403,6 +403,7 @@ func (m *Response) CloneVT() *Response {
 	r.IntentId = m.IntentId
 	r.QueueDelayMs = m.QueueDelayMs
 	r.IsAbortProven = m.IsAbortProven
+	r.MarksOmittedResults = m.MarksOmittedResults
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Result, len(rhs))
 		for k, v := range rhs {
@@ -1471,6 +1472,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.IsAbortProven != that.IsAbortProven {
+		return false
+	}
+	if this.MarksOmittedResults != that.MarksOmittedResults {
 		return false
 	}
 	if this.QueueDelayMs != that.QueueDelayMs {
@@ -3170,6 +3174,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xb8
+	}
+	if m.MarksOmittedResults {
+		i--
+		if m.MarksOmittedResults {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.IsAbortProven {
 		i--
@@ -5016,6 +5032,9 @@ func (m *Response) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.IsAbortProven {
+		n += 3
+	}
+	if m.MarksOmittedResults {
 		n += 3
 	}
 	if m.QueueDelayMs != 0 {
@@ -8547,6 +8566,26 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsAbortProven = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarksOmittedResults", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MarksOmittedResults = bool(v != 0)
 		case 23:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayMs", wireType)
@@ -14803,6 +14842,26 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsAbortProven = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MarksOmittedResults", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MarksOmittedResults = bool(v != 0)
 		case 23:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayMs", wireType)
