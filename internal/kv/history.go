@@ -36,6 +36,11 @@ func SkipIssuedVersions(lastVersion uint64, now time.Time) uint64 {
 	return SkipLostVersions(lastVersion) + microseconds
 }
 
+// GetVersionLead returns the time after now from which SkipIssuedVersions of lastVersion is not ahead of the time. It is negative if that has passed.
+func GetVersionLead(lastVersion uint64, now time.Time) time.Duration {
+	return time.UnixMicro(int64((lastVersion+minVersionLead)/versionsPerMicrosecond) + 1).Sub(now)
+}
+
 // BeginHistory changes the state of a shard that continues after a restore, a recovery or a trusted disk.
 // lossTimeMs is 0 if all shards return to one cut, at which presumed abort is right.
 func BeginHistory(state *nodev1.AppliedState, lastVersion, lossTimeMs uint64) {

@@ -49,6 +49,14 @@ func TestImportPosition_IsWrittenOnceInAnyOrderAndAfterAnyTime(t *testing.T) {
 	})
 }
 
+func TestImportPosition_RaisesTheVersionsToTheTime(t *testing.T) {
+	shard := newTimedShard(t)
+	response := shard.executeRequest(shard.buildPositionedPut(&onelogv1.ImportPosition{ImportId: 1, Batch: 1}))
+	require.Greater(t, response.Results[0].Version, shard.now*microsecondsPerMillisecond)
+	shard.applyAll()
+	require.Equal(t, response.Results[0].Version, shard.state.lastVersion)
+}
+
 func TestImportPosition_ExpiresAfterTheEndAndItsDelayedAttempts(t *testing.T) {
 	shard, position := newTestShard(t), &onelogv1.ImportPosition{ImportId: 1, Batch: 5, Index: 7}
 	delayed := shard.buildPositionedPut(position)

@@ -20,11 +20,7 @@ func (e *Evaluator) executeImport(task *Task, scratch *Scratch) *onelogv1.Respon
 	operation := task.Request.Operations[0]
 	imported, response := operation.Imported, newResponse(onelogv1.Outcome_OUTCOME_APPLIED, 1)
 	if imported.VersionCounter != 0 {
-		// The fence comes first, because no key has had the skipped versions. A shard takes less than one
-		// write per microsecond, so the time exceeds the versions of an earlier cluster with the same input.
-		fence := e.ensureFence(imported.ImportId)
-		e.lastVersion = max(e.lastVersion, imported.VersionCounter, e.time.Deadline*microsecondsPerMillisecond)
-		e.setFence(fence)
+		e.raiseCounter(imported.ImportId, imported.VersionCounter)
 		return response
 	}
 	current, next := scratch.records[0], newPutRecord(operation, e.requestTime)
@@ -65,6 +61,15 @@ func (e *Evaluator) executeImport(task *Task, scratch *Scratch) *onelogv1.Respon
 		e.startTimer(task, operation.Key, next, scratch)
 	}
 	return response
+}
+
+// raiseCounter raises the version counter to counter and to the time. A shard takes less than one write per
+// microsecond, so the time exceeds the versions of an earlier cluster with the same input.
+func (e *Evaluator) raiseCounter(importID, counter uint64) {
+	// The fence comes first, because no key has had the skipped versions.
+	fence := e.ensureFence(importID)
+	e.lastVersion = max(e.lastVersion, counter, e.time.Deadline*microsecondsPerMillisecond)
+	e.setFence(fence)
 }
 
 // hasEqualContent reports whether two records differ at most in their versions and their imports.

@@ -22,6 +22,9 @@ const (
 	blockSize = 64 << 10
 	// localShardCount does the same for the shards of a backup.
 	localShardCount = 32
+	// exportVersionGap separates the versions that an export assigns from those of its source. The time passes it in
+	// about 4 s, so an import can wait until the counter of a new history is no longer ahead of the time.
+	exportVersionGap = 1 << 32
 )
 
 // ExportSummary counts what Export has written.
@@ -118,7 +121,7 @@ func (e *Exporter) ExportBackup(ctx context.Context, directory backup.Directory,
 		readStored := func(visit kv.RecordVisitor) error {
 			return backup.VisitRecords(ctx, source, shardID, e.writeVersionCounter, visit)
 		}
-		return cut.VisitRecords(shardID, kv.VersionGap, readStored, visit)
+		return cut.VisitRecords(shardID, exportVersionGap, readStored, visit)
 	}
 	return e.exportShards(ctx, len(source.Point.Shards), readRecords, &options)
 }
@@ -173,11 +176,11 @@ func (e *Exporter) exportShard(ctx context.Context, shardID uint32, readRecords 
 }
 
 // writeVersionCounter writes a counter that exceeds a shard's lastVersion by at
-// least VersionGap. It is rounded up, so one line normally covers all shards.
+// least exportVersionGap. It is rounded up, so one line normally covers all shards.
 func (e *Exporter) writeVersionCounter(lastVersion uint64) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	counter := kv.SkipLostVersions(lastVersion)
+	counter := (lastVersion/exportVersionGap + 2) * exportVersionGap
 	if counter <= e.versionCounter {
 		return nil
 	}

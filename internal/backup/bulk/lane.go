@@ -101,10 +101,19 @@ func (l *lane) writeBatches(ctx context.Context, records []numberedRecord) error
 	return nil
 }
 
+// maxCounterWait covers the export of a cluster that has just begun a history, by a clock that agrees with this one.
+const maxCounterWait = 2 * clock.MaxDeviationMs * time.Millisecond
+
 // raiseCounters treats a version_counter line as a restore treats its copy. So a later import of one export, into any cluster,
 // starts above the versions that were assigned after an earlier one. For MinVersionCounter the shards use their own time.
 func (l *lane) raiseCounters(ctx context.Context, counter numberedRecord) error {
 	if counter.versionCounter != request.MinVersionCounter {
+		// No restore of an earlier backup would exceed a counter that is ahead of the time.
+		if lead := kv.GetVersionLead(counter.versionCounter, time.Now()); lead > 0 && lead <= maxCounterWait {
+			if err := clock.Sleep(ctx, lead); err != nil {
+				return err
+			}
+		}
 		counter.versionCounter = min(kv.SkipIssuedVersions(counter.versionCounter, time.Now()), request.MaxVersionCounter)
 	}
 	err := l.writeToAllShards(ctx, counter)

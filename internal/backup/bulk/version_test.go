@@ -92,3 +92,23 @@ func TestExport_IsImportedAfterAnImportOfTheHighestCounter(t *testing.T) {
 	importText(t, source, fmt.Sprintf(`{"version_counter":"%d","export":"continue"}`, uint64(request.MaxVersionCounter)))
 	source.RequireFailure("no import accepts a version_counter above", "export", filepath.Join(directory, "last.jsonl"))
 }
+
+// The import of a counter begins a history at the time, as a restore does.
+func TestRestore_ExceedsTheVersionsAfterALaterImportOfARecentHistory(t *testing.T) {
+	source, target, directory := startSingleNode(t, 1), startSingleNode(t, 1), t.TempDir()
+	backupPath, exportPath := filepath.Join(directory, "backup"), filepath.Join(directory, "export.jsonl")
+	putValue := func(cluster *clustertest.Cluster) uint64 {
+		version, err := cluster.NewClient().Put(devtest.NewContext(t), "key", nil)
+		require.NoError(t, err)
+		return version
+	}
+	target.RequireSuccess("backup", backupPath)
+	importText(t, source, `{"version_counter":"2"}`)
+	source.RequireSuccess("export", exportPath)
+	target.RequireSuccess("import", exportPath, "--checkpoint", exportPath+".checkpoint")
+	lostVersion := putValue(target)
+
+	restored := target.StartEmptyNodes(1)
+	restored.RequireSuccess("restore", backupPath)
+	require.Greater(t, putValue(restored), lostVersion)
+}
