@@ -32,7 +32,6 @@ therefore always has `awaits_accept_clock`. A survivor that itself runs `992f56b
 **Cost.** If at most half of the nodes have started, one wall clock that is ahead lengthens the TTLs of all. `status` names only the waiting nodes whose wall clock differs.
 
 **What remains.** While every running node has booted with the time of its stop, nothing shows the outage, and TTLs start at that time.
-A rolling upgrade from `992f56b7` while most wall clocks are wrong loses the confirmation, so TTLs last longer until the clocks are corrected. A second check found that. That release's report is the same
-after a step of the wall clocks and after this bug, so trusting it would end records early. `test/repro/upgrade_loses_clock_confirmation.py` is an expected failure.
+The two cases of an upgrade from `992f56b7` are in [their own entry](confirmations-of-the-previous-release.md).
 
 **Tests.** `TestOutage_OfAnyNodesInAnyOrderEndsNoRecordEarly` stops any subset for a minute to 8 hours, with up to two stopped clocks, and writes through each leader as the nodes return in any order. The `TestAwaitsAcceptance_` tests cover each rule.

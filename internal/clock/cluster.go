@@ -81,7 +81,7 @@ type Cluster struct {
 // NewCluster returns a Cluster that has no time yet.
 func NewCluster() *Cluster {
 	c := &Cluster{reportedOffsets: map[uint32]int64{}, reportedLatest: map[uint32]int64{}, reportedWalls: map[uint32]int64{}}
-	c.confirmation.reportedOffsets = map[uint32]int64{}
+	c.confirmation.reports = map[uint32]Report{}
 	c.steadyOffset.Store(unknownOffset)
 	return c
 }

@@ -17,6 +17,8 @@ type Report struct {
 	Offset, Latest int64
 	// IsConfirmed is set if the node has a confirmation of Offset.
 	IsConfirmed bool
+	// IsConfirmedByPreviousRelease replaces it for release 992f56b7, which may have taken the confirmation of another time.
+	IsConfirmedByPreviousRelease bool
 }
 
 // RecordReport notes the clocks of a node, which need not be a peer.
@@ -24,15 +26,13 @@ func (c *Cluster) RecordReport(nodeID uint32, report Report) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.reportedWalls[nodeID] = report.Wall
-	delete(c.confirmation.reportedOffsets, nodeID)
+	delete(c.confirmation.reports, nodeID)
 	if report.Stored != nil {
 		c.stored.mergeReport(*report.Stored)
 	}
 	if report.HasClusterTime {
 		c.reportedOffsets[nodeID], c.reportedLatest[nodeID] = report.Offset, report.Latest
-		if report.IsConfirmed {
-			c.confirmation.reportedOffsets[nodeID] = report.Offset
-		}
+		c.confirmation.reports[nodeID] = report
 	}
 }
 
@@ -51,13 +51,15 @@ func (c *Cluster) SetNodeIDs(nodeIDs []uint32) {
 //   - A confirmation is of one time. It counts only while cluster time agrees with that, so a step withdraws it, and needs later reports.
 //   - It originates from AcceptWallClock, or from the wall clocks of a majority of all nodes, running or not.
 //     Fewer do not suffice: a machine without a hardware clock boots with the time of its stop, which is the stored time.
+//   - One of the previous release counts only if the wall clocks are less than MaxBelievedOutage ahead. That release errs only
+//     after a start that has not believed them, and its reports do not tell that state from a step of the wall clocks.
 type confirmation struct {
 	// offset is the last cluster time, or nil before the first.
 	offset      *int64
 	isConfirmed bool
-	// reportedOffsets has the time of each node whose last Report was confirmed.
-	reportedOffsets map[uint32]int64
-	nodeCount       int
+	// reports has the last Report of each node, if that has cluster time.
+	reports   map[uint32]Report
+	nodeCount int
 }
 
 // confirmClusterTime reports whether offset is confirmed. Otherwise it returns the wall clock that AcceptWallClock may step to:
@@ -67,7 +69,7 @@ func (c *Cluster) confirmClusterTime(offset int64, samples Samples) (awaitedWall
 	if state.offset != nil && !agrees(*state.offset) {
 		// A report can date from when this time was the real one.
 		maps.DeleteFunc(c.reportedWalls, func(_ uint32, wall int64) bool { return agrees(wall) })
-		clear(state.reportedOffsets)
+		clear(state.reports)
 		state.isConfirmed = false
 	}
 	if state.offset = &offset; state.isConfirmed {
@@ -80,10 +82,20 @@ func (c *Cluster) confirmClusterTime(offset int64, samples Samples) (awaitedWall
 			agreeingCount++
 		}
 	}
-	if 2*agreeingCount > nodeCount || slices.ContainsFunc(slices.Collect(maps.Values(state.reportedOffsets)), agrees) {
+	slices.Sort(walls)
+	awaitedWall = max(walls[min(nodeCount/2, len(walls)-1)], samples.Wall)
+	isLeadBelievable := 2*len(walls) > nodeCount && !MayFollowLongOutage(awaitedWall-offset)
+	confirms := func(report Report) bool {
+		return agrees(report.Offset) && (report.IsConfirmed || report.IsConfirmedByPreviousRelease && isLeadBelievable)
+	}
+	if 2*agreeingCount > nodeCount || slices.ContainsFunc(slices.Collect(maps.Values(state.reports)), confirms) {
 		state.isConfirmed = true
 		return offset, true
 	}
-	slices.Sort(walls)
-	return max(walls[min(nodeCount/2, len(walls)-1)], samples.Wall), false
+	return awaitedWall, false
+}
+
+// MayFollowLongOutage reports whether a wall clock that is leadMs ahead of cluster time can result from a start that has continued from the StoredTime.
+func MayFollowLongOutage(leadMs int64) bool {
+	return leadMs > MaxBelievedOutage.Milliseconds()-MaxDeviationMs
 }

@@ -72,6 +72,26 @@ func TestAwaitsAcceptance_EndsOnceAnotherNodeConfirmsClusterTime(t *testing.T) {
 	}
 }
 
+func TestAwaitsAcceptance_TakesAConfirmationOfThePreviousReleaseUnlessALongOutageMayPrecedeIt(t *testing.T) {
+	const minuteMs = hourMs / 60
+	for name, test := range map[string]struct {
+		ownWall, otherWall int64
+		nodeIDs            []uint32
+		expected           bool
+	}{
+		"a short lead":                  {14 * minuteMs, 14 * minuteMs, []uint32{1, 2, 3}, false},
+		"a long lead":                   {15 * minuteMs, 15 * minuteMs, []uint32{1, 2, 3}, true},
+		"the sender's clock is stopped": {hourMs, 0, []uint32{1, 2, 3}, true},
+		"most wall clocks are unknown":  {minuteMs, minuteMs, []uint32{1, 2, 3, 4}, true},
+	} {
+		c := NewCluster()
+		c.SetNodeIDs(test.nodeIDs)
+		c.RecordReport(2, Report{Wall: test.otherWall, HasClusterTime: true, IsConfirmedByPreviousRelease: true})
+		c.UpdateOffsets(Samples{Wall: test.ownWall, PeerSteady: []int64{0}, Readings: []Reading{{NodeID: 2}}, NodeCount: 2, IsComplete: true})
+		require.Equal(t, test.expected, c.GetReadings().AwaitsAcceptance, name)
+	}
+}
+
 func TestAwaitsAcceptance_OutlastsAMinorityOfAgreeingWallClocks(t *testing.T) {
 	c := NewCluster()
 	samples := Samples{PeerSteady: []int64{0, 0}, Readings: []Reading{{NodeID: 2}, {NodeID: 3}}, NodeCount: 3, IsComplete: true}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/retry"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -42,6 +43,9 @@ func (c *Client) stepClusterTime(ctx context.Context) error {
 		}
 		return retry.MarkPermanent(err)
 	}
+	if err := checkPreviousRelease(survey, running); err != nil {
+		return retry.MarkPermanent(err)
+	}
 	ctx, cancel := WithRunningTimeout(ctx, LimitAttemptTimeout(ctx, acceptTimeout))
 	defer cancel()
 	return RunAll(len(running), func(index int) error {
@@ -67,6 +71,19 @@ func checkWallClocks(survey *Survey, nodes []*nodev1.NodeDescriptor) error {
 	if !clock.IsAgreement(getWallClock(earliest), getWallClock(latest)) {
 		return fmt.Errorf("the wall clock of node %d is %s, but that of node %d is %s; correct the wrong one first",
 			earliest.Id, formatTime(getWallClock(earliest)), latest.Id, formatTime(getWallClock(latest)))
+	}
+	return nil
+}
+
+// checkPreviousRelease fails if a node of release 992f56b7 starts TTLs at a cluster time that a long outage may have left
+// behind. A node that has outlasted the outage makes it do so, and the step would end those records early.
+func checkPreviousRelease(survey *Survey, nodes []*nodev1.NodeDescriptor) error {
+	for _, node := range nodes {
+		status := survey.Statuses[node.Id]
+		if lead := status.GetWallClockAheadMs(); status.MaxFormatVersion == format.PreviousVersion && !status.AwaitsAcceptClock && clock.MayFollowLongOutage(lead) {
+			return fmt.Errorf("nothing was changed: node %d runs release 992f56b7, and starts TTLs %s before its wall clock, so they would end early: "+
+				"upgrade all nodes, wait for your longest TTL, and repeat the command", node.Id, (time.Duration(lead) * time.Millisecond).Round(time.Second))
+		}
 	}
 	return nil
 }

@@ -16,3 +16,21 @@ func TestCheckWallClocks_RequiresEveryPairToAgree(t *testing.T) {
 	survey.Statuses[3].WallClockMs = 51_000
 	require.ErrorContains(t, checkWallClocks(survey, nodes), "node 3 is 1970-01-01T00:00:51Z, but that of node 2 is 1970-01-01T00:01:09Z")
 }
+
+func TestCheckPreviousRelease_RefusesAStepThatWouldEndItsRecordsEarly(t *testing.T) {
+	const minuteMs = 60_000
+	for name, test := range map[string]struct {
+		status    *nodev1.NodeStatus
+		isRefused bool
+	}{
+		"it has a confirmation": {&nodev1.NodeStatus{MaxFormatVersion: 5, WallClockMs: 17 * minuteMs}, true},
+		"it awaits the step":    {&nodev1.NodeStatus{MaxFormatVersion: 5, WallClockMs: 17 * minuteMs, AwaitsAcceptClock: true}, false},
+		"it has made the step":  {&nodev1.NodeStatus{MaxFormatVersion: 5, WallClockMs: minuteMs}, false},
+		"it runs this release":  {&nodev1.NodeStatus{MaxFormatVersion: 6, WallClockMs: 17 * minuteMs}, false},
+	} {
+		test.status.ClusterTimeMs = minuteMs
+		survey := &Survey{}
+		survey.Statuses = map[uint32]*nodev1.NodeStatus{1: test.status}
+		require.Equal(t, test.isRefused, checkPreviousRelease(survey, []*nodev1.NodeDescriptor{{Id: 1}}) != nil, name)
+	}
+}

@@ -148,6 +148,7 @@ func (s *store) recordReportedTime(nodeID uint32, status *nodev1.NodeStatus, req
 	report := clock.Report{
 		Wall: status.WallClockMs - now, HasClusterTime: status.ClusterTimeMs != 0, Offset: int64(status.ClusterTimeMs) - now,
 		Latest: math.MinInt64, IsConfirmed: status.IsClusterTimeConfirmed,
+		IsConfirmedByPreviousRelease: status.MaxFormatVersion == format.PreviousVersion && !status.AwaitsAcceptClock,
 	}
 	// This node's own readings are more recent.
 	if s.measuresOtherClocks(nodeID) {

@@ -1,6 +1,7 @@
-"""During a rolling upgrade from 992f56b7, accept-clock still deletes fresh records of the shards that a previous node leads.
+"""After a rolling upgrade from 992f56b7, accept-clock deletes the records whose TTLs that release has started too early.
 
 Three of five nodes run 992f56b7. All but one of those are off for 16 minutes, and start while that one is unreachable.
+accept-clock refuses until they are upgraded, and then runs without the wait that it has advised.
 With --control, all nodes run this release. Only the child processes' clocks are shifted, in their private copies of the vDSO. That needs x86-64 Linux.
 """
 import signal
@@ -40,6 +41,12 @@ def main() -> tuple[bool, str]:
         require_setup("accept-clock" in fleet.run_command("status").stdout, "status does not ask for accept-clock")
         paths = [f"/v1/kv/token{index}" for index in range(KEY_COUNT)]
         require_setup(all(fleet.send_until_definite([1], "PUT", path + "?ttl=10m", b"1")[0] == 200 for path in paths), "a put has failed")
+        if not IS_CONTROL:
+            require_setup("wait for your longest TTL" in fleet.run_command("accept-clock").stderr, "accept-clock has not refused")
+        for node_id in PREVIOUS_NODE_IDS:
+            fleet.kill_nodes([node_id], signal.SIGTERM)
+            fleet.start_node(node_id)
+            fleet.wait_until_healthy()
         fleet.run_command("accept-clock")
         time.sleep(3)
         absent_count = sum(fleet.send_until_definite([1], "GET", path)[0] == 404 for path in paths)
