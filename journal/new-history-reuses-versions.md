@@ -39,8 +39,8 @@ node first presented that sighting, joined the list, and then condemned the trus
 **Cost.** Format version 6. No node can tell a harmless `trust-disks` from a lossy one, so each one needs `resume`, ends the feed's cursors, and makes an archive copy
 those shards again. Afterwards a term takes 9 bytes in each entry instead of 4. After any of the three commands, a version takes 9 bytes instead of 6 to 8.
 
-**Limits.** A disk that was rolled back to before the upgrade has the old topology, and only skips terms. An import of an export whose cluster began a history
-in the last 35 minutes, or of larger versions, puts the counter ahead of the time. A copy from before that import cannot know of it.
+**Limits.** An import of versions above the time puts the counter ahead of it, and a copy from before that import cannot know of it. Three later fixes have their
+own entries: [disks of format version 5](trusted-disks-of-format-5.md), [a witness's other disk](witness-returns-with-abandoned-disk.md) and [recent exports](export-counter-ahead-of-time.md).
 
 **Tests.** `TestTrustDisks_BeginsAHistoryAsARecoveryDoes`, `TestSkipIssuedVersions_ExceedsTheVersionsOfAllEarlierHistories` and
 `TestWriteSnapshot_RefusesAReplicaWithAnotherTermAtThePosition`.

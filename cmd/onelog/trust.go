@@ -45,15 +45,14 @@ waits for "onelog resume". Without --accept-data-loss, the command only lists th
 			return err
 		}
 		waiting := survey.ListWaitingReplicas(shardIDs)
-		hasEpochs := format.GetVersion(survey.Topology) >= format.EpochVersion
-		if !hasEpochs && len(waiting) > 0 {
-			fmt.Fprintf(command.ErrOrStderr(), "The disks have format version %d, so no new history begins. If one is old, holds whose capture was lost are refunded "+
-				"and versions repeat: use \"onelog backup --from-survivors\" and a restore instead.\n", format.GetVersion(survey.Topology))
+		isDataReplica := func(replica cluster.ShardProblem) bool { return replica.ShardID != keyspace.MetadataShard }
+		if format.GetVersion(survey.Topology) < format.EpochVersion && slices.ContainsFunc(waiting, isDataReplica) {
+			fmt.Fprintf(command.ErrOrStderr(), "Trusting these disks raises the format version to %d. Every node, also one that is down now, then needs this release.\n", format.EpochVersion)
 		}
 		if *acceptsLoss {
 			tolerateOutputErrors(command)
 			waiting, err = admin.TrustDisksUntilLed(command.Context(), survey, shardIDs)
-			if hasEpochs && slices.ContainsFunc(waiting, func(replica cluster.ShardProblem) bool { return replica.ShardID != keyspace.MetadataShard }) {
+			if slices.ContainsFunc(waiting, isDataReplica) {
 				fmt.Fprintln(command.ErrOrStderr(), resumeAdvice)
 			}
 			if err != nil {

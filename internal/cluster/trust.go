@@ -1,12 +1,17 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/format"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/retry"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -97,6 +102,7 @@ func (c *Client) TrustDisks(ctx context.Context, survey *Survey, waiting []Shard
 // TrustDisksUntilLed repeats TrustDisks until the given shards have had a leader, and returns the trusted replicas. Without
 // shardIDs it covers the shards that have none in the first survey. A replica of a starting node reports its wait only later.
 // It trusts no node that is missing from the first survey, and no disk of a shard whose majority is down.
+// Below format.EpochVersion it trusts the metadata group first, and raises the format version before it trusts a data shard.
 func (c *Client) TrustDisksUntilLed(ctx context.Context, survey *Survey, shardIDs []uint32) (trusted []ShardProblem, err error) {
 	trusted, shardIDs = []ShardProblem{}, slices.Clone(shardIDs)
 	firstStatuses := survey.Statuses
@@ -123,6 +129,18 @@ func (c *Client) TrustDisksUntilLed(ctx context.Context, survey *Survey, shardID
 			report := &survey.Shards[replica.ShardID]
 			return !planner.HasMajority(report.Membership, func(voter *nodev1.Member) bool { return report.FindReplica(voter) != nil })
 		})
+		advice := `start a majority of their nodes, or see "onelog recover"`
+		isDataReplica := func(replica ShardProblem) bool { return replica.ShardID != keyspace.MetadataShard }
+		if format.GetVersion(survey.Topology) < format.EpochVersion && slices.ContainsFunc(waiting, isDataReplica) {
+			if err := checkNodesHaveEpochs(survey); err != nil {
+				return retry.MarkPermanent(err)
+			}
+			if survey.Shards[keyspace.MetadataShard].HasConfirmedLeader() {
+				return cmp.Or(retry.MarkPermanent(c.raiseFormatVersion(ctx)), errFormatRaised)
+			}
+			waiting = slices.DeleteFunc(waiting, isDataReplica)
+			advice = fmt.Sprintf(`a new history needs format version %d, which only a leader of shard 0 can set: trust that shard too, or see "onelog recover"`, format.EpochVersion)
+		}
 		if err := c.TrustDisks(ctx, survey, waiting); err != nil {
 			return retry.MarkPermanent(err)
 		}
@@ -133,11 +151,49 @@ func (c *Client) TrustDisksUntilLed(ctx context.Context, survey *Survey, shardID
 				trusted = append(trusted, replica)
 			}
 		}
-		advice := `start a majority of their nodes, or see "onelog recover"`
 		if lateNodeID != 0 {
 			advice = fmt.Sprintf("node %d did not answer when the command started; repeat the command to trust its disk too", lateNodeID)
 		}
 		return fmt.Errorf("%d shards, such as %d, have no leader after the disks of %d replicas were trusted: %s", len(shardIDs), shardIDs[0], len(trusted), advice)
 	})
 	return trusted, err
+}
+
+var errFormatRaised = errors.New("the format version has risen, but no disk of a data shard was trusted yet")
+
+// checkNodesHaveEpochs fails if a node that has answered would apply the entries of a new epoch without beginning a history.
+func checkNodesHaveEpochs(survey *Survey) error {
+	var nodeIDs []uint32
+	for _, node := range survey.Topology.Nodes {
+		if status := survey.Statuses[node.Id]; status != nil && format.GetSupportedVersion(status) < format.EpochVersion {
+			nodeIDs = append(nodeIDs, node.Id)
+		}
+	}
+	if len(nodeIDs) > 0 {
+		return fmt.Errorf("nodes %v run an earlier release, which would refund captured holds and reuse versions after a loss: "+
+			"restart them with this release, and repeat the command", nodeIDs)
+	}
+	return nil
+}
+
+func (c *Client) raiseFormatVersion(ctx context.Context) error {
+	if _, err := c.CallAdmin(ctx, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+		return admin.RaiseFormatVersion(ctx, &adminv1.GetPlanRequest{})
+	}); err != nil {
+		return fmt.Errorf("raise the format version: %w", err)
+	}
+	c.WaitForTopology(ctx)
+	return nil
+}
+
+// RaiseFormatVersion skips the reservation, which needs every node. The peer protocol keeps out those that return with an earlier release.
+func (s *adminService) RaiseFormatVersion(ctx context.Context, _ *adminv1.GetPlanRequest) (*adminv1.Plan, error) {
+	var survey *Survey
+	return s.editPlan(ctx, 1, surveyInto(ctx, &survey), func(plan *adminv1.Plan) error {
+		if format.GetVersion(plan.Topology) >= format.EpochVersion {
+			return nil
+		}
+		plan.Topology.FormatVersion, plan.Topology.ReservedFormatVersion = format.EpochVersion, format.EpochVersion
+		return checkNodesHaveEpochs(survey)
+	})
 }

@@ -5,7 +5,7 @@
 // before it receives the leader's topology. The controller first raises
 // Topology.reserved_format_version, which makes each node mark its data directory
 // so that older releases refuse it. Once every node has stored that topology, it
-// raises Topology.format_version.
+// raises Topology.format_version. Only trust-disks raises both at once, without the nodes that are down.
 package format
 
 import (

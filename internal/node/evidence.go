@@ -62,7 +62,7 @@ func (s *store) getLogPosition() *nodev1.LogPosition {
 
 // getEpochTime returns the zero time for a shard without epochs.
 func (s *store) getEpochTime(shardID uint32) time.Time {
-	if shardID == keyspace.MetadataShard || format.GetVersion(s.node.LoadTopology()) < format.EpochVersion {
+	if shardID == keyspace.MetadataShard {
 		return time.Time{}
 	}
 	return time.UnixMilli(s.config.Clock.GetUnixMilli())
@@ -72,6 +72,11 @@ func (v *service) TrustDisk(ctx context.Context, request *nodev1.TrustDiskReques
 	return runOnStore(ctx, v.node, func(ctx context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
 		if request.StoreId != s.identity.StoreId {
 			return nil, fmt.Errorf("%w: the request names store %016x, but the node has store %016x", consensus.ErrRefused, request.StoreId, s.identity.StoreId)
+		}
+		hasDataShard := slices.ContainsFunc(request.ShardIds, func(shardID uint32) bool { return shardID != keyspace.MetadataShard })
+		if version := format.GetVersion(s.node.LoadTopology()); hasDataShard && version < format.EpochVersion {
+			return nil, fmt.Errorf(`%w: format version %d has no new history for a trusted disk: run "onelog trust-disks" of this node's release, `+
+				`which raises it, or see "onelog backup --from-survivors"`, consensus.ErrRefused, version)
 		}
 		if err := s.recordTrust(ctx); err != nil {
 			return nil, fmt.Errorf("record the trust: %w", err)

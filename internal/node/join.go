@@ -164,6 +164,9 @@ func (s *store) replaceTopology(topology *nodev1.Topology) error {
 		return err
 	}
 	n.topology.Store(topology)
+	if format.GetVersion(topology) > format.GetReservedVersion(previous) {
+		s.transport.RepeatHandshakes()
+	}
 	s.postToAll((*worker).applyTopology)
 	return nil
 }

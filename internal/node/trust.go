@@ -9,13 +9,16 @@ import (
 
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
+
+	"github.com/dorellpay/onelog/internal/transport"
 )
 
 // witnessList keeps the file of a store that an operator has trusted. A witness is a peer's store that has compared its sighting
 // at or after the last trust, and so has seen none of the positions whose loss the operator accepted.
 //
-// Invariant: a position that the log lacks makes a trusted store damaged only if a witness presents it. Any other peer is only
-// refused, because the store has the only copies of the later writes.
+// Invariant: a position that the log lacks makes a trusted store damaged only if a witness presents it, and has accepted this
+// store's sighting of it: another copy of its disk has the same store ID. Any other peer is only refused, because the store has
+// the only copies of the later writes.
 type witnessList struct {
 	// fileLock serializes the changes of the file.
 	fileLock *semaphore.Weighted
@@ -79,12 +82,17 @@ func (s *store) addWitnesses() error {
 }
 
 // handleOldDisk follows the refusal of a peer that has seen a position which the log lacks.
-func (s *store) handleOldDisk(peerStoreID uint64, proof error) {
-	if witnesses, err := s.node.directory.ReadTrust(); err != nil || slices.Contains(witnesses, peerStoreID) {
-		s.reportDamage(proof)
-		return
+func (s *store) handleOldDisk(proof transport.OldDiskProof) {
+	witnesses, err := s.node.directory.ReadTrust()
+	switch isWitness := slices.Contains(witnesses, proof.StoreID); {
+	case err != nil, isWitness && proof.IsAnswer:
+		s.reportDamage(proof.Err)
+	case isWitness:
+		// This node dials it, which makes it compare first.
+		s.transport.GetPeer(proof.NodeID).Require()
+	default:
+		s.witnesses.warnings.Do(func() {
+			s.logger.Error("refused a peer that has writes whose loss trust-disks accepted; start it with an empty data directory", "error", proof.Err)
+		})
 	}
-	s.witnesses.warnings.Do(func() {
-		s.logger.Error("refused a peer that has writes whose loss trust-disks accepted; start it with an empty data directory", "error", proof)
-	})
 }

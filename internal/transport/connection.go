@@ -75,7 +75,7 @@ func (t *Transport) exchangeHellos(c *connection, socket net.Conn) (err error) {
 	dialed := c.peer != nil
 	var sent hello
 	if dialed {
-		sent, c.helloTime = c.peer.buildHello(), t.getElapsedTime()
+		c.helloTime, sent = t.getElapsedTime(), c.peer.buildHello()
 		if err := writeHello(socket, sent); err != nil {
 			return err
 		}
@@ -104,7 +104,7 @@ func (t *Transport) exchangeHellos(c *connection, socket net.Conn) (err error) {
 	}
 	if remote.seen.storeID == t.config.StoreID && !t.config.Log.ContainsPosition(remote.seen.position) {
 		err := fmt.Errorf("old disk: node %d saw log position %+v, which this log does not contain", remote.fromNodeID, remote.seen.position)
-		t.config.OnOldDisk(remote.storeID, err)
+		t.config.OnOldDisk(OldDiskProof{NodeID: uint32(remote.fromNodeID), StoreID: remote.storeID, IsAnswer: dialed, Err: err})
 		return err
 	}
 	c.peer = t.GetPeer(uint32(remote.fromNodeID))

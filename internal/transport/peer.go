@@ -195,7 +195,7 @@ func (p *Peer) checkSilence(now, stall time.Duration) (deadline time.Duration) {
 func (p *Peer) renewConnection() {
 	switch c := p.connection.Load(); {
 	case c == nil:
-	case p.transport.isBlocked.Load() || (!p.isRequired() && Flags(c.flags.Load())&flagRequired == 0):
+	case p.transport.isBlocked.Load() || c.hasOutdatedHello() || (!p.isRequired() && Flags(c.flags.Load())&flagRequired == 0):
 		p.detachConnection(c)
 	default:
 		c.sendHeartbeat()

@@ -23,3 +23,11 @@ func (t *Transport) checkRelease(remote hello) error {
 	}
 	return nil
 }
+
+// RepeatHandshakes follows a rise of the format version without a reservation, so a peer may run the previous release.
+// The next ticks close each connection whose hello precedes this call, including one that is not attached yet.
+func (t *Transport) RepeatHandshakes() { t.minHelloTime.Store(int64(t.getElapsedTime()) + 1) }
+
+func (c *connection) hasOutdatedHello() bool {
+	return int64(c.helloTime) < c.peer.transport.minHelloTime.Load()
+}

@@ -32,3 +32,29 @@ func TestHello_ExcludesEarlierReleasesOnlyBelowThePreviousFormatVersion(t *testi
 		})
 	}
 }
+
+func TestRepeatHandshakes_ReplacesEachConnectionOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithCancel(t.Context())
+		f, fabric := newFleet(), simnet.New(1)
+		defer f.stopNodes(cancel)
+		for _, id := range []uint32{1, 2} {
+			f.startNode(ctx, t, id, fabric.Start(fmt.Sprint("host", id)))
+		}
+		peer := f.transports[1].GetPeer(2)
+		for _, transport := range f.transports {
+			transport.Start()
+		}
+		var connections []*connection
+		for index := range 3 {
+			if index == 1 {
+				f.transports[1].RepeatHandshakes()
+			}
+			time.Sleep(2 * time.Second)
+			connections = append(connections, peer.connection.Load())
+		}
+		require.NotContains(t, connections, (*connection)(nil))
+		require.NotSame(t, connections[0], connections[1])
+		require.Same(t, connections[1], connections[2])
+	})
+}

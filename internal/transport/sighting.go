@@ -20,6 +20,15 @@ type sighting struct {
 	position logstore.Position
 }
 
+// OldDiskProof is a peer's sighting of this store that the log does not contain.
+type OldDiskProof struct {
+	NodeID  uint32
+	StoreID uint64
+	// IsAnswer is set if this node has dialed, so the peer's log contains the sighting that it was presented.
+	IsAnswer bool
+	Err      error
+}
+
 // getAnnouncedOffset returns the log offset for a frame. It runs after the messages were encoded,
 // so it covers all that they acknowledge.
 //

@@ -59,7 +59,7 @@ type Config struct {
 	OnPeerChange func(peer *Peer, up bool)
 	// OnLateVerification, if set, reports that GetVerifiedStoreID has changed after OnPeerChange.
 	OnLateVerification func()
-	OnOldDisk          func(peerStoreID uint64, err error)
+	OnOldDisk          func(OldDiskProof)
 	// OnTick runs before the heartbeats of each tick, and returns their flags.
 	OnTick func() Flags
 }
@@ -84,6 +84,8 @@ type Transport struct {
 	watchedLoops []watchedLoop
 	// isPositionAnnounced is set once HasAttemptedAll has returned true.
 	isPositionAnnounced atomic.Bool
+	// minHelloTime is 0, or follows the last RepeatHandshakes.
+	minHelloTime atomic.Int64
 	// sightingsMutex guards persistedSightings.
 	sightingsMutex     sync.Mutex
 	persistedSightings []byte

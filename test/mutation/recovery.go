@@ -21,8 +21,13 @@ var recoveryMutations = []mutation{
 	},
 	{
 		name:         "returning_node_condemns_trusted_store",
-		replacements: []replacement{{"internal/node/trust.go", "err != nil || slices.Contains(witnesses, peerStoreID) {", "err != nil || len(witnesses) >= 0 {"}},
+		replacements: []replacement{{"internal/node/trust.go", "case err != nil, isWitness && proof.IsAnswer:", "case err != nil, !isWitness, proof.IsAnswer:"}},
 		tests:        []testName{nameSimulationTest("TestTrustDisks_BeginsAHistoryAsARecoveryDoes")},
+	},
+	{
+		name:         "abandoned_disk_of_witness_condemns_trusted_store",
+		replacements: []replacement{{"internal/node/trust.go", "isWitness && proof.IsAnswer:", "isWitness:"}},
+		tests:        []testName{nameSimulationTest("TestTrustDisks_TakesNoProofFromTheAbandonedDiskOfAWitness")},
 	},
 	{
 		name:         "unverified_peer_becomes_witness",

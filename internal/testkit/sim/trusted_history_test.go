@@ -177,3 +177,41 @@ func TestTrustDisks_KeepsFormerStoresWhenTheMissingNodeReturns(t *testing.T) {
 		require.Equal(s.t, "new", s.readValue(key))
 	})
 }
+
+// A witness returns with the disk that its trusted copy had replaced. That has the same store ID, and has seen the lost positions.
+func TestTrustDisks_TakesNoProofFromTheAbandonedDiskOfAWitness(t *testing.T) {
+	options := newOptions()
+	options.nodeCount, options.replicaCount = 3, 3
+	runIdleCluster(t, options, func(s *simulation) {
+		s.createWorkload()
+		trusted, witness, key := s.nodes[0], s.nodes[1], s.getKey(testedShard, "key")
+		oldDisks := []*simdisk.Disk{trusted.getDisk().Clone(), witness.getDisk().Clone()}
+		s.crashNodes(simdisk.ProcessCrash, s.nodes...)
+		s.startNodes()
+		s.applyRequest(newPut(key, "lost"))
+		time.Sleep(2 * time.Second)
+		s.crashNodes(simdisk.PowerLoss, s.nodes...)
+		abandonedDisk := witness.getDisk().Clone()
+		s.monitor.allowRecovery(s.nodes...)
+		for index, oldDisk := range oldDisks {
+			s.nodes[index].replaceDisk(oldDisk)
+			s.nodes[index].startProcess()
+		}
+		time.Sleep(3 * time.Second)
+		require.NoError(s.t, s.trustDisksUntilLed(append(s.listDataShards(), keyspace.MetadataShard)...))
+		s.applyRequest(newPut(key, "new"))
+
+		s.crashNodes(simdisk.PowerLoss, witness)
+		s.monitor.allowRecovery(witness)
+		witness.replaceDisk(abandonedDisk)
+		witness.startProcess()
+		time.Sleep(5 * time.Second)
+		require.Equal(s.t, nodev1.NodeStatus_STATE_ACTIVE, trusted.requireStatus().State)
+		require.Equal(s.t, nodev1.NodeStatus_STATE_DAMAGED, witness.requireStatus().State)
+		s.replaceMachines(s.nodes[1:]...)
+		_, err := s.recoverWithOptions(recovery.SourceOptions{})
+		require.NoError(s.t, err)
+		s.waitUntilHealthy()
+		require.Equal(s.t, "new", s.readValue(key))
+	})
+}

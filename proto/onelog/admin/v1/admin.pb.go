@@ -722,7 +722,7 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\fR\arequest\")\n" +
 	"\x11RelayCallResponse\x12\x14\n" +
-	"\x05reply\x18\x01 \x01(\fR\x05reply2\xfb\x05\n" +
+	"\x05reply\x18\x01 \x01(\fR\x05reply2\xc9\x06\n" +
 	"\x05Admin\x12A\n" +
 	"\aGetPlan\x12\x1f.onelog.admin.v1.GetPlanRequest\x1a\x15.onelog.admin.v1.Plan\x12E\n" +
 	"\tReconcile\x12!.onelog.admin.v1.ReconcileRequest\x1a\x15.onelog.admin.v1.Plan\x12C\n" +
@@ -733,7 +733,8 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\x0eSetNodeAddress\x12&.onelog.admin.v1.SetNodeAddressRequest\x1a\x15.onelog.admin.v1.Plan\x12I\n" +
 	"\vFenceStores\x12#.onelog.admin.v1.FenceStoresRequest\x1a\x15.onelog.admin.v1.Plan\x12Q\n" +
 	"\x0fSetReplicaCount\x12'.onelog.admin.v1.SetReplicaCountRequest\x1a\x15.onelog.admin.v1.Plan\x12U\n" +
-	"\x11RevokeCertificate\x12).onelog.admin.v1.RevokeCertificateRequest\x1a\x15.onelog.admin.v1.Plan\x12R\n" +
+	"\x11RevokeCertificate\x12).onelog.admin.v1.RevokeCertificateRequest\x1a\x15.onelog.admin.v1.Plan\x12L\n" +
+	"\x12RaiseFormatVersion\x12\x1f.onelog.admin.v1.GetPlanRequest\x1a\x15.onelog.admin.v1.Plan\x12R\n" +
 	"\tRelayCall\x12!.onelog.admin.v1.RelayCallRequest\x1a\".onelog.admin.v1.RelayCallResponseB;Z9github.com/dorellpay/onelog/proto/onelog/admin/v1;adminv1b\x06proto3"
 
 var (
@@ -787,19 +788,21 @@ var file_onelog_admin_v1_admin_proto_depIdxs = []int32{
 	7,  // 14: onelog.admin.v1.Admin.FenceStores:input_type -> onelog.admin.v1.FenceStoresRequest
 	9,  // 15: onelog.admin.v1.Admin.SetReplicaCount:input_type -> onelog.admin.v1.SetReplicaCountRequest
 	8,  // 16: onelog.admin.v1.Admin.RevokeCertificate:input_type -> onelog.admin.v1.RevokeCertificateRequest
-	10, // 17: onelog.admin.v1.Admin.RelayCall:input_type -> onelog.admin.v1.RelayCallRequest
-	0,  // 18: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
-	0,  // 19: onelog.admin.v1.Admin.Reconcile:output_type -> onelog.admin.v1.Plan
-	0,  // 20: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 21: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 22: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 23: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
-	0,  // 24: onelog.admin.v1.Admin.FenceStores:output_type -> onelog.admin.v1.Plan
-	0,  // 25: onelog.admin.v1.Admin.SetReplicaCount:output_type -> onelog.admin.v1.Plan
-	0,  // 26: onelog.admin.v1.Admin.RevokeCertificate:output_type -> onelog.admin.v1.Plan
-	11, // 27: onelog.admin.v1.Admin.RelayCall:output_type -> onelog.admin.v1.RelayCallResponse
-	18, // [18:28] is the sub-list for method output_type
-	8,  // [8:18] is the sub-list for method input_type
+	2,  // 17: onelog.admin.v1.Admin.RaiseFormatVersion:input_type -> onelog.admin.v1.GetPlanRequest
+	10, // 18: onelog.admin.v1.Admin.RelayCall:input_type -> onelog.admin.v1.RelayCallRequest
+	0,  // 19: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
+	0,  // 20: onelog.admin.v1.Admin.Reconcile:output_type -> onelog.admin.v1.Plan
+	0,  // 21: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 22: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 23: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 24: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
+	0,  // 25: onelog.admin.v1.Admin.FenceStores:output_type -> onelog.admin.v1.Plan
+	0,  // 26: onelog.admin.v1.Admin.SetReplicaCount:output_type -> onelog.admin.v1.Plan
+	0,  // 27: onelog.admin.v1.Admin.RevokeCertificate:output_type -> onelog.admin.v1.Plan
+	0,  // 28: onelog.admin.v1.Admin.RaiseFormatVersion:output_type -> onelog.admin.v1.Plan
+	11, // 29: onelog.admin.v1.Admin.RelayCall:output_type -> onelog.admin.v1.RelayCallResponse
+	19, // [19:30] is the sub-list for method output_type
+	8,  // [8:19] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name

@@ -19,16 +19,17 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Admin_GetPlan_FullMethodName           = "/onelog.admin.v1.Admin/GetPlan"
-	Admin_Reconcile_FullMethodName         = "/onelog.admin.v1.Admin/Reconcile"
-	Admin_AddNodes_FullMethodName          = "/onelog.admin.v1.Admin/AddNodes"
-	Admin_DrainNodes_FullMethodName        = "/onelog.admin.v1.Admin/DrainNodes"
-	Admin_RemoveNodes_FullMethodName       = "/onelog.admin.v1.Admin/RemoveNodes"
-	Admin_SetNodeAddress_FullMethodName    = "/onelog.admin.v1.Admin/SetNodeAddress"
-	Admin_FenceStores_FullMethodName       = "/onelog.admin.v1.Admin/FenceStores"
-	Admin_SetReplicaCount_FullMethodName   = "/onelog.admin.v1.Admin/SetReplicaCount"
-	Admin_RevokeCertificate_FullMethodName = "/onelog.admin.v1.Admin/RevokeCertificate"
-	Admin_RelayCall_FullMethodName         = "/onelog.admin.v1.Admin/RelayCall"
+	Admin_GetPlan_FullMethodName            = "/onelog.admin.v1.Admin/GetPlan"
+	Admin_Reconcile_FullMethodName          = "/onelog.admin.v1.Admin/Reconcile"
+	Admin_AddNodes_FullMethodName           = "/onelog.admin.v1.Admin/AddNodes"
+	Admin_DrainNodes_FullMethodName         = "/onelog.admin.v1.Admin/DrainNodes"
+	Admin_RemoveNodes_FullMethodName        = "/onelog.admin.v1.Admin/RemoveNodes"
+	Admin_SetNodeAddress_FullMethodName     = "/onelog.admin.v1.Admin/SetNodeAddress"
+	Admin_FenceStores_FullMethodName        = "/onelog.admin.v1.Admin/FenceStores"
+	Admin_SetReplicaCount_FullMethodName    = "/onelog.admin.v1.Admin/SetReplicaCount"
+	Admin_RevokeCertificate_FullMethodName  = "/onelog.admin.v1.Admin/RevokeCertificate"
+	Admin_RaiseFormatVersion_FullMethodName = "/onelog.admin.v1.Admin/RaiseFormatVersion"
+	Admin_RelayCall_FullMethodName          = "/onelog.admin.v1.Admin/RelayCall"
 )
 
 // AdminClient is the client API for Admin service.
@@ -57,6 +58,8 @@ type AdminClient interface {
 	SetReplicaCount(ctx context.Context, in *SetReplicaCountRequest, opts ...grpc.CallOption) (*Plan, error)
 	// RevokeCertificate adds to the topology's revoked_certificates.
 	RevokeCertificate(ctx context.Context, in *RevokeCertificateRequest, opts ...grpc.CallOption) (*Plan, error)
+	// RaiseFormatVersion sets the controller's format version without the nodes that are down, and fails if a running one lacks it.
+	RaiseFormatVersion(ctx context.Context, in *GetPlanRequest, opts ...grpc.CallOption) (*Plan, error)
 	// RelayCall makes a unary call of the Node service, or GetPlan, for a node that cannot
 	// reach the recipient. Unlike the other calls, every node serves it.
 	RelayCall(ctx context.Context, in *RelayCallRequest, opts ...grpc.CallOption) (*RelayCallResponse, error)
@@ -160,6 +163,16 @@ func (c *adminClient) RevokeCertificate(ctx context.Context, in *RevokeCertifica
 	return out, nil
 }
 
+func (c *adminClient) RaiseFormatVersion(ctx context.Context, in *GetPlanRequest, opts ...grpc.CallOption) (*Plan, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Plan)
+	err := c.cc.Invoke(ctx, Admin_RaiseFormatVersion_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) RelayCall(ctx context.Context, in *RelayCallRequest, opts ...grpc.CallOption) (*RelayCallResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RelayCallResponse)
@@ -196,6 +209,8 @@ type AdminServer interface {
 	SetReplicaCount(context.Context, *SetReplicaCountRequest) (*Plan, error)
 	// RevokeCertificate adds to the topology's revoked_certificates.
 	RevokeCertificate(context.Context, *RevokeCertificateRequest) (*Plan, error)
+	// RaiseFormatVersion sets the controller's format version without the nodes that are down, and fails if a running one lacks it.
+	RaiseFormatVersion(context.Context, *GetPlanRequest) (*Plan, error)
 	// RelayCall makes a unary call of the Node service, or GetPlan, for a node that cannot
 	// reach the recipient. Unlike the other calls, every node serves it.
 	RelayCall(context.Context, *RelayCallRequest) (*RelayCallResponse, error)
@@ -235,6 +250,9 @@ func (UnimplementedAdminServer) SetReplicaCount(context.Context, *SetReplicaCoun
 }
 func (UnimplementedAdminServer) RevokeCertificate(context.Context, *RevokeCertificateRequest) (*Plan, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeCertificate not implemented")
+}
+func (UnimplementedAdminServer) RaiseFormatVersion(context.Context, *GetPlanRequest) (*Plan, error) {
+	return nil, status.Error(codes.Unimplemented, "method RaiseFormatVersion not implemented")
 }
 func (UnimplementedAdminServer) RelayCall(context.Context, *RelayCallRequest) (*RelayCallResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RelayCall not implemented")
@@ -422,6 +440,24 @@ func _Admin_RevokeCertificate_Handler(srv interface{}, ctx context.Context, dec 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_RaiseFormatVersion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetPlanRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RaiseFormatVersion(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RaiseFormatVersion_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RaiseFormatVersion(ctx, req.(*GetPlanRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_RelayCall_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RelayCallRequest)
 	if err := dec(in); err != nil {
@@ -482,6 +518,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RevokeCertificate",
 			Handler:    _Admin_RevokeCertificate_Handler,
+		},
+		{
+			MethodName: "RaiseFormatVersion",
+			Handler:    _Admin_RaiseFormatVersion_Handler,
 		},
 		{
 			MethodName: "RelayCall",

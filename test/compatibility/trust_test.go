@@ -1,0 +1,74 @@
+//go:build external
+
+package compatibility_test
+
+import (
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/format"
+	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/testkit/devtest"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// Two nodes start from copies that the previous release has written, which lack a write. The third is missing.
+func TestExternalTrustDisks_BeginsAHistoryOnDisksOfThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	released, current := buildReleasedBinary(t, previousRelease), devtest.BuildBinary(t)
+	c := startReleasedCluster(t, released, 3, 3)
+	trusted, missing := c.processIDs[:2], c.processIDs[2]
+	putValue := func() uint64 {
+		return c.connectStream()(buildRequest(&onelogv1.Operation{Type: request.Put, Key: []byte("name")})).Results[0].Version
+	}
+	c.RequireSuccess("verify")
+	c.stopNodes(c.processIDs...)
+	copies := t.TempDir()
+	getCopyPath := func(processID uint32) string {
+		return filepath.Join(copies, filepath.Base(c.GetDataDirectory(processID)))
+	}
+	for _, processID := range trusted {
+		require.NoError(t, os.CopyFS(getCopyPath(processID), os.DirFS(c.GetDataDirectory(processID))))
+	}
+	c.startNodes(released, c.processIDs...)
+	lostVersion := putValue()
+	c.stopNodes(c.processIDs...)
+	for _, processID := range trusted {
+		require.NoError(t, os.RemoveAll(c.GetDataDirectory(processID)))
+		require.NoError(t, os.Rename(getCopyPath(processID), c.GetDataDirectory(processID)))
+	}
+	readStatus := func() (status cluster.Status) {
+		output, _, _ := c.RunCommand("status", "--json")
+		_ = json.Unmarshal([]byte(output), &status) // A failed command has an empty status.
+		return status
+	}
+	waitForReplicas := func() {
+		devtest.WaitUntil(t, "all replicas wait", func() bool { return len(readStatus().WaitingReplicas) == 14 })
+	}
+
+	c.startNodes(released, trusted[1])
+	c.startNodes(current, trusted[0])
+	c.CommandBinary = current
+	waitForReplicas()
+	c.RequireFailure("nodes [2] run an earlier release", "trust-disks", "--accept-data-loss")
+	c.stopNodes(trusted[1])
+	c.startNodes(current, trusted[1])
+	waitForReplicas()
+	c.CommandBinary = released
+	c.RequireFailure("has no new history", "trust-disks", "--accept-data-loss")
+	c.CommandBinary = current
+	c.RequireSuccess("trust-disks", "--accept-data-loss")
+	require.EqualValues(t, format.EpochVersion, readStatus().FormatVersion)
+	require.Greater(t, putValue(), lostVersion)
+
+	c.WipeNode(missing)
+	c.startNodes(current, missing)
+	c.RequireSuccess("node", "replace", "3")
+	c.waitForStatusCheck()
+	c.RequireSuccess("verify")
+}
