@@ -178,16 +178,14 @@ func (l *Loop) newDriver(s *Socket, connection net.Conn) (driver, error) {
 	return d, err
 }
 
-func (d *pollDriver) write(data []byte) {
+func (d *pollDriver) queue(data []byte) {
 	if _, err := d.connection.Write(data); err != nil {
 		d.socket.closeWithCause(err)
-	} else {
-		d.sendOutput()
 	}
 }
 
-// sendOutput notifies the socket when it becomes blocked, and when that ends.
-func (d *pollDriver) sendOutput() {
+// flush notifies the socket when it becomes blocked, and when that ends.
+func (d *pollDriver) flush() {
 	if hasSent, err := d.flushOutput(); err != nil {
 		d.socket.closeWithCause(err)
 	} else if hasSent && (d.getUnsentSize() > 0) != d.isBlocked.Load() {
@@ -235,7 +233,7 @@ func (d *pollDriver) updateInterest() {
 func (d *pollDriver) handleEvents(events uint32) {
 	d.socket.loop.recordProgress()
 	if events&unix.EPOLLOUT != 0 {
-		d.sendOutput()
+		d.flush()
 	}
 	if d.socket.acceptsInput() && events&^unix.EPOLLOUT != 0 {
 		d.readInput()
@@ -260,7 +258,9 @@ func (d *pollDriver) readInput() {
 		}
 		if errors.Is(err, errWouldBlock) {
 			// TLS answers a key update while it reads.
-			d.sendOutput()
+			if !d.socket.awaitsFlush.Load() {
+				d.flush()
+			}
 			return
 		} else if err != nil {
 			d.socket.release(err)

@@ -39,13 +39,13 @@ func (l *link) SendMessage(message *wire.Message) {
 		l.frame, l.worker.unsent = append(l.frame, make([]byte, transport.FrameHeaderSize)...), append(l.worker.unsent, l)
 	}
 	if l.frame = wire.AppendMessage(l.frame, message); len(l.frame) > maxUnsentBytes {
-		l.flushMessages()
+		l.flushMessages((*transport.Peer).SendFrame)
 	}
 }
 
-func (l *link) flushMessages() {
+func (l *link) flushMessages(send func(*transport.Peer, []byte)) {
 	if len(l.frame) > 0 {
-		l.SendFrame(l.frame)
+		send(l.Peer, l.frame)
 	}
 	if l.frame = l.frame[:0]; cap(l.frame) > 4*maxUnsentBytes {
 		l.frame = nil

@@ -116,6 +116,7 @@ type worker struct {
 	reclaimer      reclaimer
 	loader         loader
 	streams        *consensus.StreamSet
+	round          workerRound
 
 	// now is the monotonic time at the start of the cycle, in milliseconds.
 	now       int64
@@ -124,7 +125,7 @@ type worker struct {
 	majorityAt int64
 	// clockReadings is constant within a cycle, so that cluster time cannot become unknown between a replica's check and its use.
 	clockReadings *clock.Readings
-	// sealTimeout is the time from the start of the cycle until a batch of a stream, or of calls, is due.
+	// sealTimeout is the time from the start of the cycle until a batch of a stream or of calls, a sync, or a queued frame is due.
 	sealTimeout time.Duration
 	// cycleTime is the start of the cycle, since that of the worker.
 	cycleTime time.Duration
@@ -151,12 +152,6 @@ func newWorker(s *store, index int) *worker {
 }
 
 func (w *worker) signal() { w.loop.Wake() }
-
-func (w *worker) signalDurable() {
-	if w.awaitsLog.Load() {
-		w.signal()
-	}
-}
 
 // post runs action on the worker's goroutine, unless the store stops first.
 func (w *worker) post(action func()) {
@@ -219,6 +214,7 @@ func (w *worker) run() {
 		busyTime := w.loop.GetBusyTime()
 		w.cycleTime, w.busyTime, w.inputDelay = now, busyTime, busyTime-w.busyTime
 		w.streams.SetTime(now)
+		w.joinRound()
 		w.handleInput(input)
 		if now >= tickTime {
 			if isIdle, tickTime = !w.handleTick(), now+consensus.TickInterval; isIdle {
@@ -396,13 +392,10 @@ func (w *worker) produceOutput() {
 
 	w.startLoad()
 	w.sealTimeout = w.streams.SealBatches()
-	for _, destination := range w.unsent {
-		destination.flushMessages()
-	}
-	w.unsent = w.unsent[:0]
+	w.flushLinks()
 	if w.streams.CanDelaySubmission(len(w.held) - w.submittedCount) {
 		// Earlier submissions may wait for this loop to start their write.
-		w.store.log.SubmitAsync(&logstore.Batch{}, w.loop)
+		w.submitToLog(&logstore.Batch{})
 	} else {
 		w.submitBatch()
 	}
@@ -417,7 +410,7 @@ func (w *worker) produceOutput() {
 // submitBatch hands the appends to the log, and returns a ticket that covers them.
 func (w *worker) submitBatch() uint64 {
 	w.awaitsLog.Store(len(w.held) > 0 || !w.batch.IsEmpty())
-	ticket := w.store.log.SubmitAsync(&w.batch, w.loop)
+	ticket := w.submitToLog(&w.batch)
 	w.streams.RecordSubmission()
 	for ; w.submittedCount < len(w.held); w.submittedCount++ {
 		w.held[w.submittedCount].ticket = ticket
@@ -425,6 +418,12 @@ func (w *worker) submitBatch() uint64 {
 	if len(w.held) > 0 && w.held[0].ticket <= w.store.log.GetDurableTicket() {
 		w.signal()
 	}
+	return ticket
+}
+
+func (w *worker) submitToLog(batch *logstore.Batch) (ticket uint64) {
+	ticket, timeout := w.store.log.SubmitAsync(batch, w.loop, w.round.interval)
+	w.sealTimeout = min(w.sealTimeout, timeout)
 	return ticket
 }
 
