@@ -163,7 +163,7 @@ func (w *worker) recordResponse(pending *pendingCall, response *onelogv1.Respons
 	if peer.IsSilent = failure.GetCode() == onelogv1.ErrorCode_ERROR_CODE_TIMEOUT && failure.Reason != request.ReasonKeyLocked; !peer.IsSilent {
 		peer.AnsweredAt = w.now
 	}
-	if failure.GetCode() == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED && pending.budget == &w.calls.budgets[request.ClassParticipant] {
+	if txn.IsOverload(failure) && pending.budget == &w.calls.budgets[request.ClassParticipant] {
 		peer.overloadedUntil = w.now + txn.CallTimeout.Milliseconds()
 	}
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // Call leaves the response to the test.
-func (h *testHost) Call(*Shard, Call) {}
+func (h *testHost) Call(_ *Shard, call Call) { h.calls = append(h.calls, call) }
 
 func TestResumeCall_DiscardsTheResponseToAnEarlierTerm(t *testing.T) {
 	g, leader := newLedGroup(t)

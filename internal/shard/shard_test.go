@@ -16,6 +16,7 @@ import (
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/transport"
+	"github.com/dorellpay/onelog/internal/txn"
 	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -52,6 +53,9 @@ type testHost struct {
 	completions     []func()
 	responses       []*onelogv1.Response
 	responsesByTask map[*Task]*onelogv1.Response
+	calls           []Call
+	// peer describes every other shard.
+	peer txn.Peer
 }
 
 func (h *testHost) SendMessage(m *wire.Message)        { h.group.messages = append(h.group.messages, *m) }

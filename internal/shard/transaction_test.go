@@ -2,9 +2,12 @@ package shard
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/txn"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -122,4 +125,63 @@ func TestStep_ThatMeetsAStuckHolderIsRefusedAtOnce(t *testing.T) {
 	leader.SubmitTask(task)
 	leader.StartTasks(testQuotaBytes)
 	require.Equal(t, request.ReasonKeyLocked, g.requireResponse(request.NotApplied).Error.Reason)
+}
+
+func (h *testHost) GetPeer(uint32) txn.Peer { return h.peer }
+
+type queueObserver struct {
+	countingObserver
+	queue txn.QueueDelay
+}
+
+func (o *queueObserver) ObserveParticipantQueue(slot uint16, delay time.Duration) {
+	o.queue = txn.QueueDelay{Slot: slot, DelayMs: uint32(delay.Milliseconds())}
+}
+
+func TestTransaction_RemainsLoadWhileItsParticipantAnswersOtherCalls(t *testing.T) {
+	for isAnswering, expectedWaitCount := range map[bool]int{true: 0, false: 1} {
+		g, leader := newLedGroup(t)
+		g.submitOperation("in the memtable")
+		g.runUntilIdle(connectAll)
+		host, observer := g.hosts[1], &queueObserver{}
+		task, remote := &Task{Sink: observer, TimeoutMs: 700}, &onelogv1.Operation{Type: request.Put, Key: []byte("in another shard")}
+		task.Initialize(1, 1000, &onelogv1.Request{Operations: append(newTestTask("new").Request.Operations, remote)})
+		g.elapsedMilli += 100
+		leader.SubmitTask(task)
+		leader.StartTasks(testQuotaBytes)
+		require.Len(t, host.calls, 1)
+		require.EqualValues(t, 600, host.calls[0].Step.TimeoutMs)
+		for range 4 {
+			if g.elapsedMilli += consensus.TickInterval.Milliseconds(); isAnswering {
+				host.peer.AnsweredAt = g.elapsedMilli
+			}
+			leader.Tick()
+		}
+		require.Equal(t, expectedWaitCount, observer.waitCount)
+		leader.ResumeCall(&host.calls[0], &onelogv1.Response{Outcome: request.Applied, IntentId: 1, QueueDelayMs: 190})
+		g.runUntilIdle(connectAll)
+		require.Equal(t, request.Applied, host.responsesByTask[task].GetOutcome())
+		require.Equal(t, txn.QueueDelay{Slot: keyspace.GetSlot(remote.Key), DelayMs: 190}, observer.queue)
+	}
+}
+
+func TestPrepare_ReportsItsWaitInTheBacklogAndIsRefusedAfterHalfOfItsCallersTimeout(t *testing.T) {
+	for waitMs, expectedOutcome := range map[int64]onelogv1.Outcome{250: request.Applied, 251: request.NotApplied} {
+		g, leader := newLedGroup(t)
+		g.submitOperation("in the memtable")
+		g.runUntilIdle(connectAll)
+		task, lastIndex := &Task{Class: request.ClassParticipant}, leader.GetLastIndex()
+		task.Initialize(1, 1, &onelogv1.Request{Step: &onelogv1.Step{Type: request.Prepare, AttemptId: 1, TimeoutMs: 500}, Operations: newTestTask("new").Request.Operations})
+		g.hosts[1].responses = nil
+		leader.SubmitTask(task)
+		g.elapsedMilli += waitMs
+		leader.StartTasks(testQuotaBytes)
+		g.runUntilIdle(connectAll)
+		vote := g.requireResponse(expectedOutcome)
+		require.EqualValues(t, waitMs, vote.QueueDelayMs)
+		if expectedOutcome == request.NotApplied {
+			require.Equal(t, request.ReasonShardBacklog, vote.Error.Reason)
+			require.Equal(t, lastIndex, leader.GetLastIndex())
+		}
+	}
 }

@@ -161,7 +161,7 @@ func (c *Coordinator) handleVote(t *Transaction, p *part, attemptID uint64, vote
 		c.endStep(t)
 	case vote.Outcome == request.Unknown && vote.Error.GetCode() != onelogv1.ErrorCode_ERROR_CODE_TIMEOUT:
 		c.repeatAttempt(t)
-	case t.IsLarge && vote.Outcome == request.NotApplied && vote.Error.GetCode() == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED:
+	case t.IsLarge && vote.Outcome == request.NotApplied && IsOverload(vote.Error):
 		t.refusal = newParticipantRefusal(p.shard, vote.Error)
 		c.endStep(t)
 	default:
@@ -182,12 +182,17 @@ func isValidVote(vote *onelogv1.Response, operationCount int) bool {
 	return request.IsStorable(vote) && int(vote.FailedIndex) < operationCount
 }
 
+// IsOverload reports whether a shard has refused a step for its load. An abandoned step may have waited for anything.
+func IsOverload(failure *onelogv1.Error) bool {
+	reason := failure.GetReason()
+	return request.GetReasonCode(reason) == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED && reason != request.ReasonAbandoned
+}
+
 // newParticipantRefusal hides a reason that a client would take for the state of the home's leader or connection.
 // It keeps those of overload, after which a client repeats a request only a few times.
 func newParticipantRefusal(shard uint32, failure *onelogv1.Error) *onelogv1.Response {
 	reason := failure.GetReason()
-	isOverload := request.GetReasonCode(reason) == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED && reason != request.ReasonAbandoned
-	if !isOverload && reason != request.ReasonKeyLocked {
+	if !IsOverload(failure) && reason != request.ReasonKeyLocked {
 		reason = request.ReasonParticipantFailed
 	}
 	return request.NewRefusal(0, request.NewRefusalError(reason, fmt.Sprintf("shard %d has not evaluated its part: %s", shard, failure.GetMessage())))

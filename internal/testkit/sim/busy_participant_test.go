@@ -3,6 +3,8 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,6 +23,61 @@ func (p *shardPair) newSplitPayment(index int, busyOperation *onelogv1.Operation
 		Operations:  []*onelogv1.Operation{newDelta(p.getKey(shards[index%len(shards)], name), -1), busyOperation, newDelta(p.getKey(shards[(index+1)%len(shards)], name), 1)},
 		Idempotency: &onelogv1.Idempotency{Key: []byte(name)},
 	}
+}
+
+// The simulated CPU has no limit. So each payment locks the shared account exclusively, which admits one per round trip.
+func TestTransactions_WithASharedAccountKeepTheirGoodputUnderOverload(t *testing.T) {
+	const callerTimeout, attemptCount, callerCount, duration = 500 * time.Millisecond, 3, 8, 4 * time.Second
+	runShardPair(t, func(p *shardPair) {
+		var paymentCount, appliedCount, unknownCount atomic.Int64
+		sendPayment := func() {
+			message := p.newSplitPayment(int(paymentCount.Add(1)), newDelta(p.remoteKey, 1))
+			message.Operations = append(message.Operations, newOperation(request.Put, string(p.remoteKey), "/latest"))
+			isUnknown := false
+			for range attemptCount {
+				outcome := p.sendThroughClient(message, callerTimeout).Outcome
+				if outcome == request.Applied {
+					appliedCount.Add(1)
+					return
+				}
+				isUnknown = isUnknown || outcome == request.Unknown
+			}
+			if isUnknown {
+				unknownCount.Add(1)
+			}
+		}
+		var callers sync.WaitGroup
+		endTime := time.Now().Add(duration)
+		for range callerCount {
+			callers.Go(func() {
+				for time.Now().Before(endTime) {
+					sendPayment()
+				}
+			})
+		}
+		callers.Wait()
+		capacity := appliedCount.Load()
+		sendOverload := func() (goodput int64) {
+			initialCount := appliedCount.Load()
+			for range 3 * capacity {
+				callers.Go(sendPayment)
+				time.Sleep(duration / time.Duration(3*capacity))
+			}
+			return appliedCount.Load() - initialCount
+		}
+		sendOverload()
+		goodput := sendOverload()
+		callers.Wait()
+		require.GreaterOrEqual(p.t, float64(goodput), 0.9*float64(capacity))
+
+		startTime := time.Now()
+		sendPayment()
+		require.Less(p.t, time.Since(startTime), normalLatencyLimit)
+		balance, err := strconv.ParseInt(p.readValue(p.remoteKey), 10, 64)
+		require.NoError(p.t, err)
+		require.GreaterOrEqual(p.t, balance, appliedCount.Load())
+		require.LessOrEqual(p.t, balance, appliedCount.Load()+unknownCount.Load())
+	})
 }
 
 func TestTransaction_ThatAParticipantRefusesIsNotPreparedAgainAndTheNextAsksThatOneFirst(t *testing.T) {
