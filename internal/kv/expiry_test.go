@@ -140,6 +140,24 @@ func TestOnExpiry_KeepsTheRecordUntilItsOperationsCanApply(t *testing.T) {
 	require.Equal(t, "26", string(shard.readRecord(refundKey).Value))
 }
 
+func TestOnExpiry_DoesNotWaitForTheRetriesOfAllBlockedRecords(t *testing.T) {
+	const blockedCount = 8 * maxExpiryCount
+	shard := newTestShard(t)
+	shard.executeRequest(buildPut(refundKey, []byte("text"), 0))
+	for index := range blockedCount {
+		shard.executeRequest(buildHold(t, fmt.Sprint("{p}/hold/", index), 100, 1))
+	}
+	shard.now += 100
+	shard.sweepAll()
+	shard.executeRequest(buildPut(refundKey, []byte("0"), 0))
+	shard.now = expiryRetryIntervalMs
+	for refundCount := maxExpiryCount; refundCount <= blockedCount; refundCount += maxExpiryCount {
+		shard.sweepAll()
+		require.Equal(t, fmt.Sprint(refundCount), string(shard.readRecord(refundKey).Value))
+		shard.now += retrySpacingMs
+	}
+}
+
 func TestOnExpiry_StaysSuspendedAfterAnIncrementOfItsRecord(t *testing.T) {
 	shard := newTestShard(t)
 	shard.executeRequest(buildHold(t, "{p}/hold", 100, 25))

@@ -21,6 +21,11 @@ const (
 	expiryRetryIntervalMs = 5000
 	// lockedRetryIntervalMs separates those of one that meets a lock.
 	lockedRetryIntervalMs = 1000
+	// Failed attempts are repeated in groups of maxExpiryCount, which are retrySpacingMs apart, so that other timers do not wait for all of them.
+	// maxRetryDelayMs ends a sequence of groups that a step back of the time has left far ahead.
+	retrySpacingMs, maxRetryDelayMs = 25, 600_000
+	// minSweepLimit is the least that GetSweepLimit returns.
+	minSweepLimit = 16
 )
 
 // sweepState is the position of a leader in the shard's timers. A timer is a record that asks the leader to
@@ -34,14 +39,20 @@ type sweepState struct {
 	blockedKey, suspendedKey []byte
 	// wasErasure is set if the last sweep was a step of an erasure. The two kinds alternate while both are due.
 	wasErasure bool
+	// foundCount is the number of due timers that the last scan of them has found.
+	foundCount int
+	// retryCount failed attempts are repeated at retryTimeMs, and none later.
+	retryTimeMs uint64
+	retryCount  int
 }
 
 // sweepRange is the engine keys [lower, upper) of one sweep, which ends the timers up to now.
 type sweepRange struct {
 	lower, upper []byte
 	now          uint64
-	// nextPosition is set by scanTimers.
-	nextPosition []byte
+	// scanTimers takes up to limit timers, and sets foundCount and nextPosition.
+	limit, foundCount int
+	nextPosition      []byte
 	// lockedKeys are the due records whose expiry has met a lock.
 	lockedKeys [][]byte
 	// erasure is set if the sweep is a step of an erasure instead.
@@ -92,8 +103,22 @@ func (e *Evaluator) endTimer(timerKey []byte, retryIntervalMs, now uint64, scrat
 	if retryIntervalMs != 0 {
 		// The rounding merges the timers of one key.
 		retryTimeMs := (now/retryIntervalMs + 1) * retryIntervalMs
+		if retryIntervalMs == expiryRetryIntervalMs {
+			retryTimeMs = e.timers.scheduleRetry(retryTimeMs)
+		}
 		e.logTimer(binary.BigEndian.Uint16(timerKey), retryTimeMs, timerKey[timerKeyOffset:], scratch)
 	}
+}
+
+// scheduleRetry returns the time of the first group from minTimeMs on that is not full.
+func (s *sweepState) scheduleRetry(minTimeMs uint64) uint64 {
+	if s.retryTimeMs < minTimeMs || s.retryTimeMs > minTimeMs+maxRetryDelayMs {
+		s.retryTimeMs, s.retryCount = minTimeMs, 0
+	} else if s.retryCount == maxExpiryCount {
+		s.retryTimeMs, s.retryCount = s.retryTimeMs+retrySpacingMs, 0
+	}
+	s.retryCount++
+	return s.retryTimeMs
 }
 
 // postponeTimer lets a sweep pass a record whose expiry has met a lock.
@@ -139,8 +164,13 @@ func (e *Evaluator) BeginSweep(task *Task, now uint64) {
 		return
 	}
 	task.expiries = &expiryWork{sweep: &sweepRange{
-		lower: slices.Concat(prefix, e.timers.position), upper: slices.Concat(prefix, encodeTimerTime(math.MaxUint64)), now: now,
+		lower: slices.Concat(prefix, e.timers.position), upper: slices.Concat(prefix, encodeTimerTime(math.MaxUint64)), now: now, limit: e.GetSweepLimit(),
 	}}
+}
+
+// GetSweepLimit returns the most records that the next sweep expires. It doubles while sweeps reach it.
+func (e *Evaluator) GetSweepLimit() int {
+	return min(max(2*e.timers.foundCount, minSweepLimit), maxExpiryCount)
 }
 
 // IsSweepDue reports whether a timer may be due at now, or an erasure can continue. No sweep may be in progress.
@@ -166,7 +196,7 @@ func (e *Evaluator) isTimerDue(now uint64) bool {
 // FinishSweep follows the ExpireRecords that has left no record of a sweep.
 func (e *Evaluator) FinishSweep(task *Task) {
 	if sweep := task.expiries.sweep; sweep.erasure == nil {
-		e.timers.position = sweep.nextPosition
+		e.timers.position, e.timers.foundCount = sweep.nextPosition, sweep.foundCount
 	}
 }
 
@@ -178,7 +208,7 @@ func (w *expiryWork) scanTimers(view RecordWalker, shardTime shardtime.Time) err
 	nextKey := w.sweep.upper
 	lastKey, err := view.WalkStep(shardTime, func(key, _ []byte) bool {
 		timerKey := bytes.Clone(key)
-		if getTimerTime(timerKey) > w.sweep.now || len(w.pending) == maxExpiryCount {
+		if getTimerTime(timerKey) > w.sweep.now || len(w.pending) == w.sweep.limit {
 			nextKey = timerKey
 			return false
 		}
@@ -188,6 +218,6 @@ func (w *expiryWork) scanTimers(view RecordWalker, shardTime shardtime.Time) err
 	if lastKey != nil {
 		nextKey = slices.Concat(lastKey, []byte{0})
 	}
-	w.sweep.nextPosition = nextKey[keyspace.PrefixSize:]
+	w.sweep.nextPosition, w.sweep.foundCount = nextKey[keyspace.PrefixSize:], len(w.pending)
 	return err
 }

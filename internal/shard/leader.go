@@ -73,6 +73,7 @@ func (s stateMachine) ConfirmRound(round uint64) {
 func (s stateMachine) EndLeadership(successorNodeID uint32) {
 	ended := s.leader
 	s.leader = nil
+	s.scratch.sweeps.releaseRecords(&ended.sweeper)
 	suspended := ended.endTransactions()
 	ended.failCuts()
 	s.abandonErasures(ended, successorNodeID)

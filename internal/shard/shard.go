@@ -53,6 +53,7 @@ type Scratch struct {
 	Evaluation kv.Scratch
 	group      consensus.Scratch
 	load       workerLoad
+	sweeps     sweepWindow
 }
 
 // Shard is the local replica of one shard.

@@ -1,13 +1,35 @@
 package shard
 
 import (
+	"github.com/dorellpay/onelog/internal/fifo"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/txn"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// sweepRetryDelayMs follows a sweep that could not read the tables, or had no room among the node's scans.
-const sweepRetryDelayMs = 200
+const (
+	// sweepRetryDelayMs follows a sweep that could not read the tables, or had no room among the node's scans.
+	sweepRetryDelayMs = 200
+	// A worker's sweeps have sweepWindowCount records in progress, and sweepCountPerTask more per request in progress.
+	// So they keep up with the writes of a saturated worker.
+	sweepWindowCount, sweepCountPerTask = 512, 2
+	// sweepReservationMs bounds the time for which a sweep counts in the window.
+	sweepReservationMs = 100
+)
+
+// sweepWindow keeps the sweeps of a worker's shards from filling the queues that they share with requests. See journal/mass-expiry.md.
+//
+// Invariants:
+//   - reservedCount is the sum of that of the leaders' sweepers. A sweep counts from its scan until its entry is applied.
+//   - Shards begin their sweeps in turn. One that cannot read or commit delays the others for about sweepReservationMs.
+type sweepWindow struct {
+	queue         fifo.Queue[*Shard]
+	reservedCount int
+}
+
+func (w *sweepWindow) releaseRecords(owner *sweeper) {
+	w.reservedCount, owner.reservedCount = w.reservedCount-owner.reservedCount, 0
+}
 
 // sweeper runs the on_expiry of the records that no request reads, and the steps of erasures. A sweep is a task
 // without a caller. It is abandoned rather than queued, because the next one repeats its work.
@@ -17,6 +39,10 @@ type sweeper struct {
 	// The next sweep waits until the leader has applied minAppliedCount entries, and until retryTime of Host.GetElapsedMilli.
 	minAppliedCount uint64
 	retryTime       int64
+	// reservedCount is the last sweep's part of the sweepWindow, which it keeps until releaseTime at most.
+	reservedCount int
+	releaseTime   int64
+	isQueued      bool
 }
 
 // canExpireRecords reports whether a ready leader may log the effects of on_expiry now.
@@ -24,19 +50,41 @@ func (s *Shard) canExpireRecords() bool {
 	return s.IsActive() && !s.mustWait() && !s.leader.isStalled() && s.HasLiveMajority() && !s.LacksWriteQuorum() && !s.MayBeOldOnlyVoter()
 }
 
-// startSweep starts a sweep if one is due. The replica leads.
-func (s *Shard) startSweep() {
+// isSweepDue reports whether the replica leads, and could begin a sweep now.
+func (s *Shard) isSweepDue() bool {
 	l := s.leader
-	if !s.state.MayNeedSweep() || l.sweeper.task != nil || l.appliedCount < l.sweeper.minAppliedCount ||
-		s.host.GetElapsedMilli() < l.sweeper.retryTime || !s.IsReadyLeader() || !s.canExpireRecords() {
-		return
+	return l != nil && s.state.MayNeedSweep() && l.sweeper.task == nil && l.appliedCount >= l.sweeper.minAppliedCount &&
+		s.host.GetElapsedMilli() >= l.sweeper.retryTime && s.IsReadyLeader() && s.canExpireRecords() && l.evaluator.IsSweepDue(s.getTime())
+}
+
+// startSweep queues a sweep if one is due, and begins those of the worker for which its window has room. The replica leads.
+func (s *Shard) startSweep() {
+	l, window := s.leader, &s.scratch.sweeps
+	if w := &l.sweeper; w.reservedCount > 0 && (w.task == nil && l.appliedCount >= w.minAppliedCount || s.host.GetElapsedMilli() >= w.releaseTime) {
+		window.releaseRecords(w)
 	}
-	now := s.getTime()
-	if !l.evaluator.IsSweepDue(now) {
-		return
+	if !l.sweeper.isQueued && s.isSweepDue() {
+		l.sweeper.isQueued = true
+		window.queue.Push(s)
 	}
+	for window.queue.GetCount() > 0 && window.reservedCount < sweepWindowCount+sweepCountPerTask*s.scratch.load.taskCount {
+		next := window.queue.Pop()
+		if next.leader != nil {
+			next.leader.sweeper.isQueued = false
+		}
+		if next.isSweepDue() {
+			next.beginSweep()
+		}
+	}
+}
+
+func (s *Shard) beginSweep() {
+	l, window := s.leader, &s.scratch.sweeps
+	window.releaseRecords(&l.sweeper)
+	l.sweeper.reservedCount, l.sweeper.releaseTime = l.evaluator.GetSweepLimit(), s.host.GetElapsedMilli()+sweepReservationMs
+	window.reservedCount += l.sweeper.reservedCount
 	l.sweeper.task = &Task{Shard: s.GetShard(), viewTime: new(s.state.GetShardTime())}
-	l.evaluator.BeginSweep(&l.sweeper.task.Task, now)
+	l.evaluator.BeginSweep(&l.sweeper.task.Task, s.getTime())
 	s.host.ScanRecords(s, l.sweeper.task)
 }
 
