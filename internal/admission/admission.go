@@ -1,253 +1,126 @@
-// Package admission bounds the queueing delay of requests. A Controller does so for a node, with a Limiter.
-// See journal/credits.md and journal/overload-delay.md.
+// Package admission bounds the queueing delay of a node's requests. See journal/one-admission-rule.md.
 package admission
 
 import (
-	"cmp"
 	"math"
-	"math/rand/v2"
+	"time"
 )
 
 const (
-	// queueDelayMs is the delay that a limit allows beyond the shard's lowest latency.
-	queueDelayMs = 33
-	windowMs     = 3 * queueDelayMs
-	// A backlog is overload once it has grown or lingered in overloadWindowCount windows in a row, and
-	// is as many windows of work.
-	overloadWindowCount = 6
-	// slowdownMs must pass too if fewer requests finish than usually arrive, unless the arrivals have risen by half.
-	// When a disk is slow, a commit takes as long for few requests as for many. See journal/overload-delay.md.
-	slowdownMs = 3000
-	// A slowdown may end in time for all requests, so it must also last for half of their shortest timeout, up to maxSlowdownMs.
-	maxSlowdownMs = 30_000
-	// minBacklogCount requests are no overload at any speed.
+	// updateInterval is the least time between two samples of a backlog.
+	updateInterval = 50 * time.Millisecond
+	// QueueDelay is the least wait that counts as a queue.
+	QueueDelay = 33 * time.Millisecond
+	// minBacklogCount requests are no queue at any speed.
 	minBacklogCount = 32
-	// Overload lasts while the excess of arrivals is above 1/marginDivisor of the results, plus their random variation.
-	marginDivisor = 16
+	// A rise exceeds the backlog's maximum by 1/marginDivisor. A burst or a pause causes fewer than lastingRiseCount of them.
+	marginDivisor, lastingRiseCount = 32, 5
+	// lastingTime is the least time without a rise that ends a growth, and without refusals that ends the credits.
+	lastingTime = 600 * time.Millisecond
+	// minOverloadDelay and maxOverloadDelay bound the backlog from which a growth is overload.
+	minOverloadDelay, maxOverloadDelay = 500 * time.Millisecond, 20 * time.Second
+	// Arrivals of over surgeFactor times those of the last usualTime are a surge.
+	surgeFactor, usualTime = 1.5, 3 * time.Second
+	// A surge is lasting after 1/surgeTimeDivisor of the allowed delay. Until then it may be a leader move beside a pause.
+	surgeTimeDivisor = 24
 )
 
-// window counts the requests of a period. The arrivals include refused requests.
-type window struct {
-	durationMs                  int64
-	arrivalCount, finishedCount int
-	// minTimeoutMs is the shortest recorded timeout, or 0.
-	minTimeoutMs uint32
+// period has the sums over one or more samples of a backlog.
+type period struct {
+	duration    time.Duration
+	servedCount int
+	// lostCount counts the requests that have timed out, or that a fixed limit has refused. They would otherwise be in the backlog.
+	lostCount int
+	// minTimeout is the shortest timeout of the arrivals, or 0.
+	minTimeout time.Duration
 }
 
-// addTimeout ignores a timeoutMs of 0.
-func (w *window) addTimeout(timeoutMs uint32) {
-	w.minTimeoutMs = cmp.Or(min(w.minTimeoutMs, timeoutMs), w.minTimeoutMs, timeoutMs)
-}
-
-func (w window) isLastingSlowdown() bool {
-	return w.durationMs >= min(max(int64(w.minTimeoutMs/2), slowdownMs), maxSlowdownMs)
-}
-
-// getFinishedIn returns the number of requests that finish in durationMs at the window's rate.
-func (w window) getFinishedIn(durationMs int64) float64 {
-	return float64(w.finishedCount) * float64(durationMs) / float64(w.durationMs)
-}
-
-func (w window) getArrivalsIn(durationMs int64) float64 {
-	return float64(w.arrivalCount) * float64(durationMs) / float64(max(w.durationMs, 1))
-}
-
-func (w window) isLongBacklog(requestCount int) bool {
-	return float64(requestCount-minBacklogCount) > w.getFinishedIn(overloadWindowCount*windowMs)
-}
-
-func (w *window) addWindow(other window) {
-	*w = window{w.durationMs + other.durationMs, w.arrivalCount + other.arrivalCount, w.finishedCount + other.finishedCount, w.minTimeoutMs}
-	w.addTimeout(other.minTimeoutMs)
-}
-
-func (w window) getExcessCount() int { return w.arrivalCount - w.finishedCount }
-
-// isSurgeOver reports whether the arrivals exceed the rate of usual by half, beyond their random variation.
-func (w window) isSurgeOver(usual window) bool {
-	expectedCount := usual.getArrivalsIn(w.durationMs)
-	return float64(w.arrivalCount) > 1.5*expectedCount+2*math.Sqrt(expectedCount)
-}
-
-// Limiter admits any burst. Under lasting overload its limit is what finishes in the lowest latency plus
-// queueDelayMs, which by Little's law is then the latency. The zero value is usable. It is not concurrent.
-type Limiter struct {
-	windowStart int64
-	current     window
-	// usual has the arrivals of about the last slowdownMs without a growing or long backlog.
-	usual window
-	// growth is the sum of the windows in which the backlog has grown or lingered. Under overload
-	// it is constant, and its rate is the shard's capacity.
-	growth window
-	// backlogPeriod is the sum of the windows, except stalls, since the backlog was last short and not growing.
-	// Unlike growth, it spans gaps in the arrivals. maxExcessCount is its highest excess so far.
-	backlogPeriod  window
-	maxExcessCount int
-	// recent is the sum of the windows since the overload was last confirmed.
-	recent window
-	// windowCount counts the windows of growth up to overloadWindowCount, and under overload those of recent down from it.
-	windowCount int
-	// baseLatencyMs exceeds the lowest recent latency by 1, or is 0 before the first result.
-	baseLatencyMs int64
-	// meanCount is a moving average of the requests that finish in the base latency plus queueDelayMs.
-	meanCount float64
-	// resumeDeadlineMs is the time before which a slowdown continues the one that was last limited.
-	// It is resumeTimeoutMs after the end of that limit.
-	resumeDeadlineMs, resumeTimeoutMs int64
-	// limit is 0 without overload.
-	limit int
-}
-
-// Restart begins a window after a time without requests.
-func (l *Limiter) Restart(nowMs int64) {
-	l.recordUsualArrivals(window{durationMs: nowMs - l.windowStart, arrivalCount: l.current.arrivalCount})
-	l.endOverload()
-	l.windowStart = nowMs
-}
-
-func (l *Limiter) endOverload() {
-	if l.limit != 0 {
-		// A gap in the arrivals ends the limit but not the slowdown, whose backlog must not form again.
-		l.resumeDeadlineMs = l.windowStart + l.resumeTimeoutMs
-	}
-	*l = Limiter{usual: l.usual, baseLatencyMs: l.baseLatencyMs, resumeDeadlineMs: l.resumeDeadlineMs, resumeTimeoutMs: l.resumeTimeoutMs}
-}
-
-func (l *Limiter) recordUsualArrivals(ended window) {
-	l.usual.addWindow(ended)
-	for l.usual.durationMs > slowdownMs {
-		l.usual = window{durationMs: l.usual.durationMs / 2, arrivalCount: l.usual.arrivalCount / 2}
+// addTimeout ignores a timeout of 0.
+func (p *period) addTimeout(timeout time.Duration) {
+	if timeout != 0 && (p.minTimeout == 0 || timeout < p.minTimeout) {
+		p.minTimeout = timeout
 	}
 }
 
-// isWithinLimit decides on a request that would make requestCount in progress. A limit of 0 admits all.
+func (p *period) addPeriod(other period) {
+	p.duration, p.servedCount, p.lostCount = p.duration+other.duration, p.servedCount+other.servedCount, p.lostCount+other.lostCount
+	p.addTimeout(other.minTimeout)
+}
+
+// depth is the size of a backlog. The requests in sockets show only as a delay.
+type depth struct {
+	requestCount int
+	socketDelay  time.Duration
+}
+
+// getCount applies Little's law with a rate per second. Only counts at the same rate are comparable.
+func (d depth) getCount(rate float64) float64 {
+	return float64(d.requestCount) + rate*d.socketDelay.Seconds()
+}
+
+// growth follows a backlog from the time at which it was last short or steady.
+type growth struct {
+	period
+	// start precedes the period, peak follows the latest rise, and burst is the largest rise.
+	start, peak, burst depth
+	riseCount          int
+	// risenAt is the duration at the latest rise.
+	risenAt time.Duration
+}
+
+// detector applies the one rule of admission: a node is overloaded if its backlog keeps growing while it serves requests,
+// and is more than it can expect to drain in time.
 //
-// The last slot is given at random. Otherwise the successor of a finished request
-// would always take it at once, and a caller that retries after a delay would starve.
-func isWithinLimit(requestCount, limit int) bool {
-	return limit == 0 || requestCount < limit || requestCount == limit && rand.N(2) == 0
+//   - A pause, a burst and a closed loop start at their highest backlog, and so do not keep growing. The largest rise does not count.
+//   - A node that has become slower can regain its usual rate at any moment. So the backlog is measured at
+//     that rate, and may reach half of the shortest timeout.
+//   - No recovery drains a lasting surge, so that may only reach minOverloadDelay.
+//
+// The zero value is usable. It is not concurrent.
+type detector struct {
+	growth growth
+	// usualRate is a moving average of the arrivals per second, without those of the present growth or of an overload.
+	usualRate float64
+	// missingCount is the decaying count by which the latest arrivals were below usualRate. After a pause they follow, and are no surge.
+	missingCount float64
 }
 
-// GetLimit returns the most requests that may be in progress, or 0 without overload.
-func (l *Limiter) GetLimit() int { return l.limit }
-
-// RecordArrivals counts new requests, admitted or not.
-func (l *Limiter) RecordArrivals(count int) { l.current.arrivalCount += count }
-
-// RecordTimeout takes the timeout of a new request, which is 0 if it has none. It is needed only while HasBacklog.
-func (l *Limiter) RecordTimeout(timeoutMs uint32) {
-	l.current.addTimeout(cmp.Or(timeoutMs, math.MaxUint32))
+// getDrainRate returns the requests per second that the node can be expected to serve.
+func (d *detector) getDrainRate() float64 {
+	return max(d.usualRate, float64(d.growth.servedCount)/max(d.growth.duration, updateInterval).Seconds())
 }
 
-// RecordResult counts a request that was served.
-func (l *Limiter) RecordResult(latencyMs int64) {
-	l.current.finishedCount++
-	if l.baseLatencyMs == 0 || latencyMs < l.baseLatencyMs {
-		l.baseLatencyMs = max(latencyMs, 0) + 1
-	}
-}
+func (d *detector) restartGrowth(start depth) { d.growth = growth{start: start, peak: start} }
 
-// UpdateLimit ends the window if it is long enough. A stall extends it, and a long one resets growth. The
-// owner calls it several times per window, with monotonic milliseconds.
-func (l *Limiter) UpdateLimit(nowMs int64, requestCount int) {
-	ended := l.current
-	ended.durationMs = nowMs - l.windowStart
-	switch {
-	case ended.durationMs < windowMs:
-		return
-	case ended.finishedCount == 0 && requestCount > 0:
-		return
-	case ended.finishedCount == 0:
-		l.Restart(nowMs)
-	case ended.durationMs > overloadWindowCount*windowMs && l.limit == 0:
-		// A stall of the disks or of this process says nothing about the capacity or the usual arrivals.
-		l.growth, l.windowCount = window{}, 0
-	case l.limit == 0:
-		l.detectOverload(ended, requestCount)
-	default:
-		l.continueOverload(ended, requestCount)
-	}
-	l.windowStart, l.current = nowMs, window{}
-}
-
-// computeLimit adds two standard deviations of a Poisson count. That favors the smaller
-// of the shards and clients that share a bottleneck, and so moves them toward equal shares.
-func computeLimit(meanCount float64) int { return int(meanCount+2*math.Sqrt(meanCount)) + 2 }
-
-func (l *Limiter) detectOverload(ended window, requestCount int) {
-	isGrowing := ended.getExcessCount() > 0 && requestCount > computeLimit(ended.getFinishedIn(l.baseLatencyMs+queueDelayMs))
-	// The backlog of an outage would take many times that outage to drain beside so many arrivals.
-	isLingering := 4*ended.arrivalCount >= 3*ended.finishedCount && ended.isLongBacklog(requestCount)
-	l.backlogPeriod.addWindow(ended)
-	if !isGrowing && !isLingering {
-		if !l.backlogPeriod.isLongBacklog(requestCount) {
-			l.backlogPeriod, l.maxExcessCount = window{}, 0
-		}
-		// The base latency rises slowly, so that it follows a disk or network that has become slower.
-		l.growth, l.windowCount, l.baseLatencyMs = window{}, 0, l.baseLatencyMs+1
-		// A long backlog fails to grow mostly in the windows with few arrivals, after which the usual ones would seem a surge.
-		if float64(requestCount-minBacklogCount) <= ended.getArrivalsIn(overloadWindowCount*windowMs) {
-			l.recordUsualArrivals(ended)
-		}
-		return
-	}
-	l.growth.addWindow(ended)
-	l.windowCount = min(l.windowCount+1, overloadWindowCount)
-	// A backlog that reaches a new maximum is still growing, whichever windows have interrupted that.
-	if excessCount := l.backlogPeriod.getExcessCount(); excessCount > l.maxExcessCount {
-		l.maxExcessCount = excessCount
-		if l.backlogPeriod.isLastingSlowdown() {
-			l.growth, l.windowCount = l.backlogPeriod, overloadWindowCount
+// addSample takes a period that does not end in a stall, and the depth at its end. baseLatency is that without a queue.
+func (d *detector) addSample(ended period, current depth, baseLatency time.Duration) (isOverloaded bool) {
+	g := &d.growth
+	g.addPeriod(ended)
+	total, rate := depth{current.requestCount + g.lostCount, current.socketDelay}, max(d.getDrainRate(), 1)
+	rise := depth{total.requestCount - g.peak.requestCount, total.socketDelay - g.peak.socketDelay}
+	hasRisen := rise.getCount(rate) > g.peak.getCount(rate)/marginDivisor
+	if hasRisen {
+		g.peak, g.riseCount, g.risenAt = total, g.riseCount+1, g.duration
+		if rise.getCount(rate) > g.burst.getCount(rate) {
+			g.burst = rise
 		}
 	}
-	// Requests that timed out, or that a fixed limit has refused, are missing from requestCount.
-	backlogCount := max(requestCount, l.growth.getExcessCount())
-	isSlowdown := !l.growth.isSurgeOver(l.usual) && l.growth.getFinishedIn(l.usual.durationMs) < float64(l.usual.arrivalCount)
-	isResumed := l.windowStart < l.resumeDeadlineMs
-	isLasting := l.windowCount == overloadWindowCount && (!isSlowdown || l.growth.isLastingSlowdown() || isResumed)
-	if isLasting && l.growth.isLongBacklog(backlogCount) {
-		if l.growth.isLastingSlowdown() {
-			l.resumeTimeoutMs = min(l.growth.durationMs, maxSlowdownMs)
-		} else if !isResumed {
-			l.resumeTimeoutMs = 0
-		}
-		l.meanCount = l.growth.getFinishedIn(l.baseLatencyMs + queueDelayMs)
-		l.limit = computeLimit(l.meanCount)
+	seconds, arrivalCount := g.duration.Seconds(), max(float64(g.servedCount)+total.getCount(rate)-g.start.getCount(rate), 0)
+	isShort := total.getCount(rate) <= minBacklogCount+rate*(baseLatency+QueueDelay).Seconds()
+	// An overload can arrive in batches, whose gaps are shorter than their backlog.
+	if isShort || (g.duration-g.risenAt).Seconds() > max(lastingTime.Seconds(), g.peak.getCount(rate)/rate) {
+		d.recordUsualArrivals(arrivalCount, seconds)
+		d.restartGrowth(current)
+		return false
 	}
+	allowedDelay, usualCount := min(max(g.minTimeout/2, minOverloadDelay), maxOverloadDelay), d.usualRate*seconds+d.missingCount
+	if g.duration >= allowedDelay/surgeTimeDivisor && arrivalCount > surgeFactor*usualCount+2*math.Sqrt(usualCount) {
+		allowedDelay = minOverloadDelay
+	}
+	return hasRisen && ended.servedCount > 0 && g.riseCount >= lastingRiseCount && g.peak.getCount(rate)-g.burst.getCount(rate) > rate*allowedDelay.Seconds()
 }
 
-// continueOverload allows for a base latency that rises meanwhile, which looks like a queue. The limit then lowers
-// the rate and causes refusals by itself. So it has a floor, and ends once the arrivals are within the capacity.
-func (l *Limiter) continueOverload(ended window, requestCount int) {
-	// Arrivals this far below the capacity, beyond their random variation, need no further window to confirm the end.
-	capacityCount := l.growth.getFinishedIn(ended.durationMs)
-	if float64(ended.arrivalCount)+2*math.Sqrt(capacityCount) < 0.75*capacityCount && requestCount <= l.limit {
-		l.endOverload()
-		return
-	}
-	latencyMs := l.baseLatencyMs + queueDelayMs
-	l.meanCount = max(l.meanCount+ended.getFinishedIn(latencyMs), l.growth.getFinishedIn(latencyMs)) / 2
-	l.limit = computeLimit(l.meanCount)
-	l.recent.addWindow(ended)
-	if l.windowCount--; l.windowCount > 0 {
-		return
-	}
-	recent, finishedCount := l.recent, float64(l.recent.finishedCount)
-	hasExcess := float64(recent.getExcessCount()) > finishedCount/marginDivisor+math.Sqrt(finishedCount)
-	if hasExcess && float64(recent.arrivalCount) > l.growth.getFinishedIn(recent.durationMs) || requestCount > 2*l.limit {
-		l.recent, l.windowCount = window{}, overloadWindowCount
-	} else {
-		l.endOverload()
-	}
-}
-
-// HasBacklog reports whether UpdateLimit must run again, even if no request arrives.
-func (l *Limiter) HasBacklog() bool { return l.windowCount > 0 || l.backlogPeriod.durationMs > 0 }
-
-// getBacklogRate returns the results per second since the backlog began to grow, or 0 unless that is more than one burst or short stall.
-func (l *Limiter) getBacklogRate() float64 {
-	if l.limit == 0 && l.windowCount < minGrowthWindowCount {
-		return 0
-	}
-	return l.growth.getFinishedIn(1000)
+func (d *detector) recordUsualArrivals(arrivalCount, seconds float64) {
+	d.missingCount = max(d.missingCount*math.Exp(-seconds/lastingTime.Seconds())+d.usualRate*seconds-arrivalCount, 0)
+	d.usualRate -= (arrivalCount/seconds - d.usualRate) * math.Expm1(-seconds/usualTime.Seconds())
 }

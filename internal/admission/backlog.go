@@ -2,26 +2,17 @@ package admission
 
 import (
 	"cmp"
-	"math"
 	"time"
 )
 
 const (
-	// updateInterval is half of a Limiter's window.
-	updateInterval = (windowMs + 1) / 2 * time.Millisecond
-	// maxExpectedLatency bounds the wait of the requests that are admitted at the start of an overload.
-	maxExpectedLatency = 500 * time.Millisecond
-	// lateDelay is the longest burst that the sockets may hold without causing any shedding.
-	lateDelay = 400 * time.Millisecond
-	// QueueDelay is the time in sockets that counts as a queue.
-	QueueDelay = queueDelayMs * time.Millisecond
-	// maxTransitDelay bounds the effect of one client's wrong clock on the estimate of the unread requests.
-	maxTransitDelay = time.Minute
-	// minGrowthWindowCount windows of a growing backlog are more than one burst or one short stall.
-	minGrowthWindowCount = 3
+	// maxRequestDelay bounds the effect of one client's wrong clock, and stands for a missing timeout.
+	maxRequestDelay = time.Minute
 	// stallUpdateCount updates without a result for a shard, but with results for others, mark that shard as stalled.
 	stallUpdateCount = 4
-	// rateSampleCount is about the number of updates that backlog.finishedRate covers.
+	// baseLatencyDivisor is the ratio of the elapsed time to the rise of the lowest latency, which so follows a slower disk or network.
+	baseLatencyDivisor = 100
+	// rateSampleCount is about the number of samples that backlog.servedRate covers.
 	rateSampleCount = 4
 )
 
@@ -32,73 +23,40 @@ type shardLoad struct {
 	idleUpdateCount uint8
 }
 
-// interval has the sums since the last update.
-type interval struct {
-	readCount, shedCount int
-	// lateCount counts the requests whose expected latency exceeds a quarter of their timeout, or lateDelay.
-	lateCount                       int
-	servedCount, redirectedCount    int
-	duration, transitDelay, latency time.Duration
-}
-
-// backlog decides whether a node's reads, or its writes, are under lasting overload.
-//
-// No client or shard among thousands has enough requests to observe that, so it applies a Limiter to
-// their sum. That sum includes the requests that clients have shed, and those still in sockets.
+// backlog counts a node's reads, or its writes, wherever they wait: in its sockets, its workers, its log or other shards.
 //
 // Invariant: activeCount is the sum over the shards that are not stalled, so those cause no refusal for others.
 type backlog struct {
-	limiter Limiter
-	sockets socketQueue
+	detector detector
 	// shards is indexed by shard ID.
 	shards                    []shardLoad
 	requestCount, activeCount int
-	current                   interval
-	// meanLatency is that of the latest results, from their admission.
-	meanLatency time.Duration
-	// finishedRate is a moving average of the served requests per second.
-	finishedRate float64
+	// current is the period since the detector's last sample. readCount and transitDelay are sums since the last update.
+	current      period
+	readCount    int
+	transitDelay time.Duration
+	// socketDelay is the mean transit delay of the latest requests.
+	socketDelay time.Duration
+	// baseLatency is the lowest recent latency, or 0 before the first result.
+	baseLatency time.Duration
+	// servedRate is a moving average of the results per second.
+	servedRate float64
 }
 
-func (b *backlog) isOverloaded() bool { return b.limiter.GetLimit() != 0 || b.sockets.isOverloaded }
+func (b *backlog) getDepth() depth { return depth{b.activeCount, b.socketDelay} }
 
-// getRecentLatency includes the sockets. It is 0 with too few requests for a queue.
-func (b *backlog) getRecentLatency() time.Duration {
-	if b.activeCount+b.sockets.unreadCount < minBacklogCount {
-		return 0
-	}
-	return b.meanLatency + b.sockets.recent[0].getMeanTransitDelay()
+func (b *backlog) getWaitingCount() float64 { return b.getDepth().getCount(b.servedRate) }
+
+// isLate reports whether request has waited long in a socket, or would finish after half of its timeout. The credits bound neither backlog at their start.
+func (b *backlog) isLate(request *Request) bool {
+	remaining := cmp.Or(request.Timeout, maxRequestDelay)/2 - request.TransitDelay
+	return request.TransitDelay > minOverloadDelay || float64(b.activeCount-minBacklogCount) > b.servedRate*remaining.Seconds()
 }
 
 func (b *backlog) recordArrival(request *Request) {
-	b.current.readCount++
-	b.current.transitDelay += min(request.TransitDelay, maxTransitDelay)
-	if request.TransitDelay+b.meanLatency > min(cmp.Or(request.Timeout/4, lateDelay), lateDelay) {
-		b.current.lateCount++
-	}
-	if b.limiter.HasBacklog() {
-		b.limiter.RecordTimeout(uint32(min(request.Timeout.Milliseconds(), math.MaxUint32)))
-	}
-}
-
-// wouldMissDeadline expects the time for the requests in progress at the present rate. A slowdown can end at any
-// moment, so without a surge of arrivals it expects at most the latency of the latest results. With a surge it
-// expects a multiple of that, because requests that others overtake wait for a lock or a failed shard, and are no queue.
-func (b *backlog) wouldMissDeadline(request *Request) bool {
-	rate := b.limiter.getBacklogRate()
-	if b.isOverloaded() {
-		rate = max(rate, b.finishedRate)
-	}
-	if rate == 0 || b.activeCount < minBacklogCount {
-		return false
-	}
-	latency, allowed := time.Duration(float64(b.activeCount)/rate*float64(time.Second)), cmp.Or(request.Timeout/2, math.MaxInt64)
-	if b.isOverloaded() || b.limiter.growth.isSurgeOver(b.limiter.usual) {
-		allowed, latency = min(allowed, maxExpectedLatency), min(latency, maxLatencyFactor*b.meanLatency)
-	} else {
-		latency = min(latency, b.meanLatency)
-	}
-	return request.TransitDelay+latency > allowed
+	b.readCount++
+	b.transitDelay += min(request.TransitDelay, maxRequestDelay)
+	b.current.addTimeout(cmp.Or(request.Timeout, maxRequestDelay))
 }
 
 func (b *backlog) addRequests(shard uint32, count int) {
@@ -117,39 +75,42 @@ func (b *backlog) addRequests(shard uint32, count int) {
 // recordResult takes the latency since the admission.
 func (b *backlog) recordResult(shard uint32, result Result, latency time.Duration) {
 	b.addRequests(shard, -1)
-	switch result {
-	case ResultServed:
-		load := &b.shards[shard]
-		if load.idleUpdateCount >= stallUpdateCount {
+	load := &b.shards[shard]
+	isStalled := load.idleUpdateCount >= stallUpdateCount
+	switch {
+	case result == ResultServed:
+		if isStalled {
 			b.activeCount += int(load.requestCount)
 		}
 		load.idleUpdateCount = 0
 		b.current.servedCount++
-		b.current.latency += latency
-		b.limiter.RecordResult(latency.Milliseconds())
-	case ResultRedirected:
-		b.current.redirectedCount++
-	case ResultRefused:
+		b.baseLatency = min(cmp.Or(b.baseLatency, maxRequestDelay), max(latency, 1))
+	case result == ResultRefused && !isStalled:
+		b.current.lostCount++
 	}
 }
 
-// finishInterval ends an interval of duration.
-func (b *backlog) finishInterval(duration, now time.Duration) {
-	ended, previousUnreadCount := b.current, b.sockets.unreadCount
-	ended.duration, b.current = duration, interval{}
-	if b.requestCount == 0 && duration > overloadTime {
-		b.limiter.Restart(now.Milliseconds())
-		b.sockets, b.finishedRate = socketQueue{}, 0
-		return
+// finishInterval ends an interval of duration. Under credits, the arrivals and the latency are the result of those, and are no samples.
+func (b *backlog) finishInterval(duration time.Duration, hasCredits bool) (isOverloaded bool) {
+	b.socketDelay = b.transitDelay / time.Duration(max(b.readCount, 1))
+	b.readCount, b.transitDelay = 0, 0
+	b.current.duration += duration
+	b.markStalledShards(b.current.servedCount > 0)
+	ended := b.current
+	if ended.servedCount == 0 && b.activeCount > 0 && b.socketDelay < QueueDelay {
+		// The node is stalled, and not too busy. The whole stall becomes one sample.
+		return false
 	}
-	b.sockets.addInterval(ended)
-	b.finishedRate += (float64(ended.servedCount)/duration.Seconds() - b.finishedRate) / rateSampleCount
-	if ended.servedCount > 0 {
-		b.meanLatency = ended.latency / time.Duration(ended.servedCount)
+	b.servedRate += (float64(ended.servedCount)/ended.duration.Seconds() - b.servedRate) / rateSampleCount
+	if b.current = (period{}); hasCredits {
+		b.detector.restartGrowth(b.getDepth())
+		return false
 	}
-	b.markStalledShards(ended.servedCount > 0)
-	b.limiter.RecordArrivals(max(ended.readCount+ended.shedCount-ended.redirectedCount+b.sockets.unreadCount-previousUnreadCount, 0))
-	b.limiter.UpdateLimit(now.Milliseconds(), b.activeCount+b.sockets.unreadCount)
+	isOverloaded = b.detector.addSample(ended, b.getDepth(), b.baseLatency)
+	if b.detector.growth.riseCount == 0 && ended.servedCount > 0 {
+		b.baseLatency += min(duration, lastingTime) / baseLatencyDivisor
+	}
+	return isOverloaded
 }
 
 func (b *backlog) markStalledShards(hasResults bool) {

@@ -50,15 +50,18 @@ func (c *Client) addRequests(count int, admittedAt, now time.Duration) {
 	c.requestCount += count
 }
 
-// demand is a decaying count of requests.
+// demand is a decaying count of requests, with their cost.
 type demand struct {
-	count     float64
-	decayedAt time.Duration
+	count, cost float64
+	decayedAt   time.Duration
 }
 
-func (d *demand) addRequest(now time.Duration) {
+func (d *demand) addRequest(cost float64, now time.Duration) {
 	if elapsed := now - d.decayedAt; elapsed >= time.Millisecond {
-		d.count, d.decayedAt = d.count*math.Exp(-float64(elapsed)/float64(demandTime)), now
+		factor := math.Exp(-float64(elapsed) / float64(demandTime))
+		d.count, d.cost, d.decayedAt = d.count*factor, d.cost*factor, now
 	}
-	d.count++
+	d.count, d.cost = d.count+1, d.cost+cost
 }
+
+func (d *demand) getMeanCost() float64 { return max(d.cost/max(d.count, 1), 1) }

@@ -1,12 +1,13 @@
 package admission
 
 import (
+	"cmp"
 	"sync"
 	"time"
 )
 
-// spreadingDelay is the queue that starts the credits while clients are limited by other nodes.
-const spreadingDelay = 2 * targetQueueDelay
+// costUnitSize bytes cost a node about as much as a further request, and operationSize bytes as much as a further operation.
+const costUnitSize, operationSize = 2 << 10, 512
 
 // Request describes a request that the node has just read.
 type Request struct {
@@ -17,6 +18,29 @@ type Request struct {
 	TransitDelay time.Duration
 	// Timeout includes TransitDelay. It is 0 if the caller waits indefinitely.
 	Timeout time.Duration
+	// Size is that of its keys and values, in bytes.
+	Size, OperationCount int
+	// ParticipantDelay is the time that it has waited in the queues of other shards. Only FinishRequest uses it.
+	ParticipantDelay time.Duration
+}
+
+func (r *Request) getCost() float64 {
+	return 1 + float64(r.Size+max(r.OperationCount-1, 0)*operationSize)/costUnitSize
+}
+
+// Load describes the requests that a node has not served.
+type Load struct {
+	// WaitingCount counts those in progress and in sockets, without those of stalled shards.
+	WaitingCount int
+	// RefusedCount counts those that were refused for overload, or that clients have shed, since the start.
+	RefusedCount uint64
+	HasCredits   bool
+}
+
+// review has the costs of the requests since the credits were last found necessary.
+type review struct {
+	startAt                 time.Duration
+	servedCost, refusedCost float64
 }
 
 // Result is the end of an admitted request.
@@ -31,17 +55,16 @@ const (
 	ResultRedirected
 )
 
-// Controller admits a node's requests, from all clients and for all shards. See journal/credits.md.
+// Controller admits a node's requests, from all clients and for all shards. See journal/one-admission-rule.md.
 //
-// A backlog detects the overload of reads or writes, and a creditWindow then tells each client how much to send.
-// The Controller refuses a request in two cases:
-//   - Its client has exceeded its credits.
-//   - While a backlog grows, its expected latency exceeds half of its timeout, or in a surge maxExpectedLatency.
+// A detector finds the overload of reads or writes, and a creditWindow then tells each client how much to send.
+// The credits end once the backlog has, and they hold back hardly any request.
 //
 // Invariants:
+//   - Without credits nothing is refused or shed, and only this node's own backlog starts them.
+//   - With credits a request is refused only if its client has exceeded them, or if it would be late.
 //   - A refusal precedes the request's first attempt, so it is definite.
 //   - Each admitted request ends with one FinishRequest.
-//   - Without a growing backlog or an overload nothing is refused or shed.
 //
 // The zero value is usable, and is safe for concurrent use. All times are of one monotonic clock.
 type Controller struct {
@@ -52,10 +75,12 @@ type Controller struct {
 	// Reads have a backlog of their own, because a node that takes no writes still serves them.
 	reads, writes backlog
 	credits       creditWindow
+	review        review
+	refusedCount  uint64
 	updatedAt     time.Duration
-	// expectsOverloadUntil follows the latest ExpectOverload.
-	expectsOverloadUntil time.Duration
-	// demand is that of all clients, and highestDemand the count of the largest one in this interval and in the previous.
+	// timeoutSum is over the arrivals since updatedAt, each up to maxTargetTimeout.
+	timeoutSum time.Duration
+	// demand is that of all clients, and highestDemand the cost of the heaviest one in this interval and in the previous.
 	demand        demand
 	highestDemand [2]float64
 }
@@ -87,26 +112,28 @@ func (c *Controller) IsLimiting() bool {
 	return c.credits.isActive() && c.reads.requestCount+c.writes.requestCount > 0
 }
 
-// RecordShed counts the requests that a client has refused itself.
-func (c *Controller) RecordShed(readCount, writeCount uint32, now time.Duration) {
-	if readCount|writeCount == 0 {
+// GetLoad returns the figures of the latest update.
+func (c *Controller) GetLoad(now time.Duration) Load {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.updateBacklogs(now)
+	return Load{int(c.reads.getWaitingCount() + c.writes.getWaitingCount()), c.refusedCount, c.credits.isActive()}
+}
+
+// RecordShed counts the requests that client has refused itself.
+func (c *Controller) RecordShed(client *Client, count uint64, now time.Duration) {
+	if count == 0 {
 		return
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.updateBacklogs(now)
-	c.reads.current.shedCount += int(min(readCount, maxShedCount))
-	c.writes.current.shedCount += int(min(writeCount, maxShedCount))
+	c.recordRefusals(client, min(count, maxShedCount))
 	c.credits.limitedAt = now
 }
 
-// ExpectOverload takes a client's report that another node limits it.
-func (c *Controller) ExpectOverload(now time.Duration) {
-	if !c.credits.isPublished.Load() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.expectsOverloadUntil = now + overloadTime
-	}
+func (c *Controller) recordRefusals(client *Client, count uint64) {
+	c.refusedCount += count
+	c.review.refusedCost += float64(count) * client.demand.getMeanCost()
 }
 
 // RecordOverdue counts a request whose timeout has passed before it was read.
@@ -114,15 +141,19 @@ func (c *Controller) RecordOverdue(request Request, now time.Duration) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.recordArrival(&request, now)
+	c.recordRefusals(request.Client, 1)
+	if request.TransitDelay >= QueueDelay {
+		c.getBacklog(request.IsRead).current.lostCount++
+	}
 }
 
 func (c *Controller) recordArrival(request *Request, now time.Duration) {
 	c.updateBacklogs(now)
 	c.getBacklog(request.IsRead).recordArrival(request)
-	client := request.Client
-	c.demand.addRequest(now)
-	client.demand.addRequest(now)
-	c.highestDemand[0] = max(c.highestDemand[0], client.demand.count)
+	c.timeoutSum += min(cmp.Or(request.Timeout, maxTargetTimeout), maxTargetTimeout)
+	c.demand.addRequest(request.getCost(), now)
+	request.Client.demand.addRequest(request.getCost(), now)
+	c.highestDemand[0] = max(c.highestDemand[0], request.Client.demand.cost)
 }
 
 // AdmitRequest reports whether the request may start.
@@ -131,14 +162,10 @@ func (c *Controller) AdmitRequest(request Request, now time.Duration) (isAdmitte
 	defer c.mutex.Unlock()
 	c.recordArrival(&request, now)
 	selected := c.getBacklog(request.IsRead)
-	if isLate := selected.wouldMissDeadline(&request); isLate || c.credits.isExceededBy(request.Client, now) {
-		if isLate {
-			// The refusal returns the credit, which would otherwise cause another refusal in each round trip.
-			request.Client.resumeAt = now + targetQueueDelay
-		}
-		c.startLimiting(now)
+	if c.credits.isActive() && (selected.isLate(&request) || c.credits.isExceededBy(request.Client, now)) {
+		c.recordRefusals(request.Client, 1)
 		c.credits.limitedAt = now
-		c.credits.recordResult(request.Client, false, now, now)
+		c.credits.recordResult(&request, false, now, now)
 		return false
 	}
 	selected.addRequests(request.Shard, 1)
@@ -152,14 +179,17 @@ func (c *Controller) FinishRequest(request Request, result Result, admittedAt, n
 	defer c.mutex.Unlock()
 	request.Client.addRequests(-1, admittedAt, now)
 	c.getBacklog(request.IsRead).recordResult(request.Shard, result, now-admittedAt)
+	switch result {
+	case ResultServed:
+		c.review.servedCost += request.getCost()
+	case ResultRefused:
+		c.refusedCount++
+	case ResultRedirected:
+	}
 	if result != ResultRedirected {
-		c.credits.recordResult(request.Client, result == ResultServed, admittedAt-request.TransitDelay, now)
+		c.credits.recordResult(&request, result == ResultServed, admittedAt-request.TransitDelay, now)
 	}
 	c.updateBacklogs(now)
-}
-
-func (c *Controller) startLimiting(now time.Duration) {
-	c.credits.startLimiting(c.reads.finishedRate+c.writes.finishedRate, now)
 }
 
 // updateBacklogs ends the interval if it is long enough. Requests drive it, so an idle node needs no timer.
@@ -169,34 +199,48 @@ func (c *Controller) updateBacklogs(now time.Duration) {
 		return
 	}
 	c.updatedAt = now
-	c.reads.finishInterval(duration, now)
-	c.writes.finishInterval(duration, now)
-	// The lowest latency rises with time, and under credits it would follow their own queue.
-	baseLatency := time.Duration(max(c.reads.limiter.baseLatencyMs, c.writes.limiter.baseLatencyMs)) * time.Millisecond
-	if !c.credits.isActive() || baseLatency < c.credits.baseLatency {
-		c.credits.baseLatency = baseLatency
+	c.updateCreditInputs()
+	hasCredits := c.credits.isActive()
+	hasReadOverload, hasWriteOverload := c.reads.finishInterval(duration, hasCredits), c.writes.finishInterval(duration, hasCredits)
+	switch {
+	case hasReadOverload || hasWriteOverload:
+		c.credits.startLimiting(c.reads.detector.getDrainRate()+c.writes.detector.getDrainRate(), now)
+		c.review = review{startAt: now}
+	case hasCredits && now-c.review.startAt >= lastingTime:
+		if c.hasQueueEnded() {
+			c.credits.setWindow(0, now)
+		}
+		c.review = review{startAt: now}
 	}
-	highestCount, utilization := max(c.highestDemand[0], c.highestDemand[1]), 1.0
-	c.credits.highestRate, c.credits.highestShare = highestCount/demandTime.Seconds(), min(highestCount/max(c.demand.count, 1), 1)
+}
+
+func (c *Controller) updateCreditInputs() {
+	w, highestCost, utilization := &c.credits, max(c.highestDemand[0], c.highestDemand[1]), 1.0
+	w.baseLatency, w.meanCost = max(c.reads.baseLatency, c.writes.baseLatency), c.demand.getMeanCost()
+	w.highestRate, w.highestShare = highestCost/demandTime.Seconds(), min(highestCost/max(c.demand.cost, 1), 1)
 	if c.GetUtilization != nil {
 		utilization = c.GetUtilization()
 	}
-	c.credits.setUtilization(utilization)
-	// The leaders of an overloaded node move to others, which must not build a backlog of their own first.
-	isSpreading := now < c.expectsOverloadUntil && c.writes.getRecentLatency() > c.credits.baseLatency+spreadingDelay
-	if c.reads.isOverloaded() || c.writes.isOverloaded() || isSpreading {
-		c.startLimiting(now)
-	} else if c.credits.isActive() && now-c.credits.limitedAt > overloadTime {
-		c.credits.setWindow(0, now)
+	if readCount := c.reads.readCount + c.writes.readCount; readCount > 0 {
+		w.setUtilization(utilization, c.timeoutSum/time.Duration(readCount))
 	}
-	c.highestDemand = [2]float64{0, c.highestDemand[0]}
+	c.highestDemand, c.timeoutSum = [2]float64{0, c.highestDemand[0]}, 0
 }
 
-func (c *Controller) adoptBaseLatency(source *Controller) {
+// hasQueueEnded also checks the backlog, because a client without credit sends no batch, and so reports nothing that it sheds.
+func (c *Controller) hasQueueEnded() bool {
+	servedRate := c.reads.servedRate + c.writes.servedRate
+	isShort := c.reads.getWaitingCount()+c.writes.getWaitingCount() <= minBacklogCount+servedRate*c.credits.getAllowedLatency().Seconds()
+	return isShort && c.review.refusedCost <= c.review.servedCost/marginDivisor
+}
+
+// adoptWrites takes over share of source's writes, whose queue would otherwise seem the base latency, and whose usual rate a surge.
+func (c *Controller) adoptWrites(source *Controller, share float64) {
 	source.mutex.Lock()
-	baseLatencyMs := source.writes.limiter.baseLatencyMs
+	updatedAt, baseLatency, usualRate := source.updatedAt, source.writes.baseLatency, source.writes.detector.usualRate
 	source.mutex.Unlock()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.writes.limiter.baseLatencyMs = baseLatencyMs
+	c.updatedAt = max(c.updatedAt, updatedAt)
+	c.writes.baseLatency, c.writes.current, c.writes.detector = baseLatency, period{}, detector{usualRate: share * usualRate}
 }

@@ -12,6 +12,7 @@ import (
 const (
 	modelShardCount = 100
 	runMs           = 30
+	slowCommitDelay = 2 * time.Second
 	// nodeUnitsPerMs is the CPU of the model's node. Reading a request costs 1 unit, and executing it 2 more.
 	nodeUnitsPerMs, executionUnits = 60, 2
 	nodeCapacityPerMs              = nodeUnitsPerMs / (1 + executionUnits)
@@ -45,9 +46,13 @@ type nodeModel struct {
 	// No commit ends for stallMs after each runMs.
 	stallMs int
 	// The requests of the shards below stalledShardCount never finish.
-	stalledShardCount  uint32
-	unread, committing []nodeRequest
-	result             nodeResult
+	stalledShardCount uint32
+	// Those of the shards below slowShardCount take slowCommitDelay.
+	slowShardCount uint32
+	// maxUnansweredCount is 0, or closes the loop.
+	maxUnansweredCount       int
+	unread, committing, slow []nodeRequest
+	result                   nodeResult
 }
 
 type nodeResult struct {
@@ -65,6 +70,9 @@ func newNodeModel(clientCount int) *nodeModel {
 }
 
 func (m *nodeModel) sendRequest() {
+	if m.maxUnansweredCount != 0 && len(m.unread)+len(m.committing) >= m.maxUnansweredCount {
+		return
+	}
 	client := &m.clients[m.random.IntN(len(m.clients))]
 	if client.unansweredCount > 0 && m.now-client.renewedAt >= 500*time.Millisecond && len(m.unread) == 0 {
 		// The node answers a ping.
@@ -87,7 +95,7 @@ func (m *nodeModel) sendResponse(client *modelClient) {
 
 // readRequest returns its cost.
 func (m *nodeModel) readRequest(read nodeRequest) (units int) {
-	m.RecordShed(0, read.shedCount, m.now)
+	m.RecordShed(&read.client.Client, uint64(read.shedCount), m.now)
 	request := Request{Client: &read.client.Client, Shard: read.shard, TransitDelay: m.now - read.sentAt, Timeout: m.timeout}
 	switch {
 	case request.TransitDelay > m.timeout:
@@ -96,13 +104,22 @@ func (m *nodeModel) readRequest(read nodeRequest) (units int) {
 	case !m.AdmitRequest(request, m.now):
 		m.result.refusedCount++
 	default:
-		if read.admittedAt = m.now; read.shard >= m.stalledShardCount {
+		if read.admittedAt = m.now; read.shard < m.slowShardCount {
+			m.slow = append(m.slow, read)
+		} else if read.shard >= m.stalledShardCount {
 			m.committing = append(m.committing, read)
 		}
 		return 1 + executionUnits
 	}
 	m.sendResponse(read.client)
 	return 1
+}
+
+func (m *nodeModel) serveRequest(finished nodeRequest) {
+	request := Request{Client: &finished.client.Client, Shard: finished.shard, TransitDelay: finished.admittedAt - finished.sentAt}
+	m.FinishRequest(request, ResultServed, finished.admittedAt, m.now)
+	m.sendResponse(finished.client)
+	m.result.latencies = append(m.result.latencies, m.now-finished.sentAt)
 }
 
 func (m *nodeModel) runFor(durationMs, loadPercent int) nodeResult {
@@ -119,11 +136,10 @@ func (m *nodeModel) runFor(durationMs, loadPercent int) nodeResult {
 		m.utilization += (1 - float64(max(units, 0))/nodeUnitsPerMs - m.utilization) / 200
 		isStalled := m.stallMs > 0 && int(m.now.Milliseconds())%(m.stallMs+runMs) < m.stallMs
 		for ; m.speedPercent > 0 && !isStalled && len(m.committing) > 0 && m.now-m.committing[0].admittedAt >= m.commitDelay; m.committing = m.committing[1:] {
-			finished := m.committing[0]
-			request := Request{Client: &finished.client.Client, Shard: finished.shard, TransitDelay: finished.admittedAt - finished.sentAt}
-			m.FinishRequest(request, ResultServed, finished.admittedAt, m.now)
-			m.sendResponse(finished.client)
-			m.result.latencies = append(m.result.latencies, m.now-finished.sentAt)
+			m.serveRequest(m.committing[0])
+		}
+		for ; m.speedPercent > 0 && len(m.slow) > 0 && m.now-m.slow[0].admittedAt >= slowCommitDelay; m.slow = m.slow[1:] {
+			m.serveRequest(m.slow[0])
 		}
 	}
 	slices.Sort(m.result.latencies)
@@ -182,22 +198,6 @@ func TestController_KeepsGoodputWhileTheDiskOftenStalls(t *testing.T) {
 		t.Logf("%d clients: goodput %d%%", clientCount, len(during.latencies)*100/(4000*nodeCapacityPerMs))
 		require.Greater(t, len(during.latencies), 4000*nodeCapacityPerMs*8/10, "%d clients", clientCount)
 	}
-}
-
-func TestController_LimitsSoonerIfOtherNodesLimitItsClients(t *testing.T) {
-	getLongestLatency := func(isExpected bool) time.Duration {
-		m := newNodeModel(60)
-		m.commitDelay = 2 * time.Millisecond
-		for range 30 {
-			m.ExpectOverload(m.now)
-			require.Zero(t, m.runFor(100, 50).refusedCount, "without a queue")
-		}
-		if !isExpected {
-			m.runFor(1000, 50)
-		}
-		return slices.Max(m.runFor(2000, 300).latencies)
-	}
-	require.Less(t, getLongestLatency(true), getLongestLatency(false)*2/3)
 }
 
 // Fewer requests would not shorten such a commit.
@@ -286,7 +286,7 @@ func TestController_LeavesTheSheddingToClientsIfAnIdleNodeHasAQueue(t *testing.T
 			} else if credits.Count != 0 {
 				freeCount = min(freeCount, int(credits.Count)-len(admittedAt))
 			}
-			controller.RecordShed(0, uint32(30-max(freeCount, 0)), now)
+			controller.RecordShed(request.Client, uint64(30-max(freeCount, 0)), now)
 			for range freeCount {
 				if controller.AdmitRequest(request, now) {
 					admittedAt = append(admittedAt, now)

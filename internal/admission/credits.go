@@ -25,8 +25,8 @@ const (
 	maxLatencyFactor = 4
 	// A node that is not busy waits for a disk, a peer or the scheduler, and fewer requests would only lower its throughput.
 	// Below fullUtilization, the share of a latency that counts as a queue therefore falls with the power
-	// utilizationExponent, until the target allows idleTargetLatency. That is below the latency at which the node refuses.
-	fullUtilization, utilizationExponent, idleTargetLatency = 0.95, 10, maxExpectedLatency * 2 / 3
+	// utilizationExponent, until the target allows a third of the mean timeout, or of maxTargetTimeout.
+	fullUtilization, utilizationExponent, maxTargetTimeout = 0.95, 10, time.Second
 	// extraLatencyTime is the time constant with which a latency that is no queue is forgotten.
 	extraLatencyTime = 8 * time.Second
 )
@@ -43,21 +43,21 @@ type Credits struct {
 //
 // By Little's law, the latency is the sum of the windows over the throughput, wherever the requests wait: in a socket, an
 // inbox or the log. A stall or a loss of capacity slows the clients at once, without any estimate. All clients have the
-// same window, which only the largest fill, so the shares are max-min fair. Once per round trip, the window
+// same window, in units of cost, which only the heaviest fill, so the shares are max-min fair. Once per round trip, the window
 // moves toward the value at which the latency meets the target.
 //
 // Thousands of clients need a window below 1. A client then has one credit, and pauses after each response for long
 // enough that its mean of unanswered requests is the window at the target latency. No credit costs a message of its own.
 //
-// Invariant: the window is 0, which limits nothing, unless a client has used all its credits within overloadTime.
+// A window of 0 limits nothing.
 type creditWindow struct {
 	// isPublished is isActive for readers without the lock.
 	isPublished atomic.Bool
 	window      float64
 	round       round
 	random      rand.PCG
-	// highestRate is the requests per second of the largest client, and highestShare its share of all requests.
-	highestRate, highestShare float64
+	// highestRate is the cost per second of the heaviest client, and highestShare its share. meanCost is that of all requests.
+	highestRate, highestShare, meanCost float64
 	// queueShare is the part of a request's latency that counts.
 	queueShare float64
 	// previousLatency is that of the last round.
@@ -79,7 +79,18 @@ func (w *creditWindow) getTargetLatency() time.Duration {
 // drawFraction returns a number from 0 to below 1.
 func (w *creditWindow) drawFraction() float64 { return float64(w.random.Uint64()>>11) / (1 << 53) }
 
-func (w *creditWindow) setUtilization(utilization float64) {
+// getAllowedLatency returns the latency that meets the target at the present utilization.
+func (w *creditWindow) getAllowedLatency() time.Duration {
+	return time.Duration(float64(w.getTargetLatency()) / w.queueShare)
+}
+
+// getClientWindow returns the window in requests of client's mean size.
+func (w *creditWindow) getClientWindow(client *Client) float64 {
+	return w.window / client.demand.getMeanCost()
+}
+
+func (w *creditWindow) setUtilization(utilization float64, meanTimeout time.Duration) {
+	idleTargetLatency := max(meanTimeout/3, 1)
 	w.queueShare = max(math.Pow(min(utilization/fullUtilization, 1), utilizationExponent), min(float64(w.baseLatency+targetQueueDelay)/float64(idleTargetLatency), 1))
 }
 
@@ -88,31 +99,29 @@ func (w *creditWindow) setWindow(window float64, now time.Duration) {
 	w.isPublished.Store(window != 0)
 }
 
-// startLimiting leaves the largest client its present share of finishedRate, which is per second.
-func (w *creditWindow) startLimiting(finishedRate float64, now time.Duration) {
-	if !w.isActive() {
-		w.extraLatency, w.previousLatency, w.limitedAt, w.controlledAt = 0, math.MaxInt64, now, now
-		w.setWindow(max(w.highestShare*max(finishedRate*w.getTargetLatency().Seconds(), minBacklogCount), minWindow), now)
-	}
+// startLimiting leaves the heaviest client its present share of drainRate, which is in requests per second.
+func (w *creditWindow) startLimiting(drainRate float64, now time.Duration) {
+	w.extraLatency, w.previousLatency, w.limitedAt, w.controlledAt = 0, math.MaxInt64, now, now
+	w.setWindow(max(w.highestShare*w.meanCost*max(drainRate*w.getTargetLatency().Seconds(), minBacklogCount), minWindow), now)
 }
 
 // isExceededBy allows for the requests that a client has sent before it learned of a smaller window.
 func (w *creditWindow) isExceededBy(client *Client, now time.Duration) bool {
-	return w.isActive() && float64(client.countRecent(now)) >= 1.5*w.window+1
+	return w.isActive() && float64(client.countRecent(now)) >= 1.5*w.getClientWindow(client)+1
 }
 
-// recordResult takes a request of client that was sent at sentAt.
-func (w *creditWindow) recordResult(client *Client, isServed bool, sentAt, now time.Duration) {
+// recordResult takes a request that was sent at sentAt.
+func (w *creditWindow) recordResult(request *Request, isServed bool, sentAt, now time.Duration) {
 	if !w.isActive() {
 		return
 	}
-	target := w.getTargetLatency()
-	if w.window < 1 {
+	client, target, window := request.Client, w.getTargetLatency(), w.getClientWindow(request.Client)
+	if window < 1 {
 		// A pause from the request's own latency would idle the node after each slow round, and then return all clients together.
-		pause := float64(target) * (1/w.window - 1) * 2 * w.drawFraction()
+		pause := float64(target) * (1/window - 1) * 2 * w.drawFraction()
 		client.resumeAt = now + min(time.Duration(pause), maxPause)
 	}
-	if float64(client.countRecent(now)+1) >= w.window {
+	if float64(client.countRecent(now)+1) >= window {
 		// A client without credit sends no batch, and so cannot report what it sheds.
 		w.limitedAt = now
 	}
@@ -124,12 +133,15 @@ func (w *creditWindow) recordResult(client *Client, isServed bool, sentAt, now t
 		return
 	}
 	w.round.servedCount, w.round.totalLatency = w.round.servedCount+1, w.round.totalLatency+now-sentAt
+	participantDelay := min(request.ParticipantDelay, now-sentAt)
+	w.round.participantDelay += participantDelay
 	if sentAt < w.round.startAt {
 		return
 	}
-	w.round.latency.addLatency(min(time.Duration(float64(now-sentAt)*w.queueShare), maxLatencyFactor*target))
+	// This node's utilization says nothing about another shard's queue.
+	w.round.latency.addLatency(min(time.Duration(float64(now-sentAt-participantDelay)*w.queueShare)+participantDelay, maxLatencyFactor*target))
 	// A client needs its pause to take up a new window.
-	if sentAt-w.round.startAt >= max(updateInterval, min(time.Duration(float64(target)/w.window), maxPause)) {
+	if sentAt-w.round.startAt >= max(updateInterval, min(time.Duration(float64(target)*w.meanCost/w.window), maxPause)) {
 		w.finishRound(now)
 	}
 }
@@ -138,19 +150,21 @@ func (w *creditWindow) finishRound(now time.Duration) {
 	duration := now - w.round.startAt
 	w.extraLatency = time.Duration(float64(w.extraLatency) * math.Exp(-float64(duration)/float64(extraLatencyTime)))
 	// By Little's law so few requests were in progress that they were no queue, and a smaller window could not meet the target.
-	isAtMinimum := w.round.totalLatency < minBacklogCount*duration
-	if latency := w.round.latency.getLatency(); !isAtMinimum || latency <= w.getTargetLatency() {
+	// Another shard's queue also has the requests of other nodes.
+	isAtMinimum := w.round.totalLatency < minBacklogCount*duration && 2*w.round.participantDelay < w.round.totalLatency
+	roundLatency := w.round.latency.getLatency(w.queueShare)
+	if !isAtMinimum || roundLatency <= w.getTargetLatency() {
 		w.controlledAt = now
-	} else if now-w.controlledAt > overloadTime {
-		w.extraLatency = min(latency-w.baseLatency, maxExpectedLatency)
+	} else if now-w.controlledAt > lastingTime {
+		w.extraLatency = min(roundLatency-w.baseLatency, minOverloadDelay)
 	}
 	target := w.getTargetLatency()
 	// The window itself has slowed the clients during a stall, so one slow round needs no cut.
-	latency := min(w.round.latency.getLatency(), max(w.previousLatency, target))
-	w.previousLatency = w.round.latency.getLatency()
+	latency := min(roundLatency, max(w.previousLatency, target))
+	w.previousLatency = roundLatency
 	w.extraLatency = min(w.extraLatency, 2*w.previousLatency)
 	// A pause is many latencies long, and each change of it adds to the latency in full, so a busy node needs smaller steps.
-	exponent := min(max(w.window, 0.25, 1-2*w.queueShare), 1) / 2
+	exponent := min(max(w.window/w.meanCost, 0.25, 1-2*w.queueShare), 1) / 2
 	step := min(max(math.Pow(float64(target)/float64(max(latency, 1)), exponent), minWindowStep), maxWindowStep-(maxWindowStep-maxBusyStep)*w.queueShare)
 	if isAtMinimum {
 		step = max(step, 1)
@@ -171,6 +185,6 @@ func (w *creditWindow) getCredits(client *Client, now time.Duration) Credits {
 		return Credits{}
 	}
 	// Random rounding makes the mean of the counts the window.
-	count := max(int(w.window+w.drawFraction()), 1) + client.requestCount - client.countRecent(now) + int(client.WaitingCount.Load())
+	count := max(int(w.getClientWindow(client)+w.drawFraction()), 1) + client.requestCount - client.countRecent(now) + int(client.WaitingCount.Load())
 	return Credits{Count: uint32(count), Pause: max(client.resumeAt-now, 0)}
 }

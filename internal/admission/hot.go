@@ -4,17 +4,24 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 const (
-	// One write in hotSampleInterval is sampled, and hotSampleCount samples decide.
-	hotSampleInterval, hotSampleCount = 4, 64
+	// A write is sampled with the probability of its latency over hotSampleLatency, and hotSampleCount samples decide.
+	hotSampleLatency, hotSampleCount = 100 * time.Millisecond, 32
 	// A slot becomes hot with over half of the samples, and stays so with minHotSampleCount.
 	minHotSampleCount = hotSampleCount / 8
 )
 
-// HotSlot finds the slot that has most of a node's writes. Those have a Controller of their own, so a saturated
-// account neither uses up the limit of other keys nor makes clients shed them. The zero value is usable.
+// slotSample stands for writeCount writes.
+type slotSample struct {
+	slot       uint16
+	writeCount float64
+}
+
+// HotSlot finds the slot for which most of a node's writes in progress wait, on whichever node. Its writes have a Controller
+// of their own, so a saturated account neither uses up the limit of other keys nor makes clients shed them. The zero value is usable.
 type HotSlot struct {
 	// Controller admits the writes of the hot slot.
 	Controller Controller
@@ -22,7 +29,7 @@ type HotSlot struct {
 	slot atomic.Uint32
 
 	mutex   sync.Mutex
-	samples []uint16
+	samples []slotSample
 }
 
 // GetSlot returns the hot slot, if there is one.
@@ -31,42 +38,43 @@ func (h *HotSlot) GetSlot() (slot uint16, isHot bool) {
 	return uint16(stored - 1), stored != 0
 }
 
-// RecordWrite counts a write, and reports whether its slot is the hot one. Otherwise others must admit it.
-func (h *HotSlot) RecordWrite(slot uint16, others *Controller) (isHot bool) {
-	if rand.Uint32N(hotSampleInterval) == 0 {
-		h.addSample(slot, others)
+// RecordWrite takes a finished write, and the slot for which it has waited. others admits the writes of all other slots.
+func (h *HotSlot) RecordWrite(slot uint16, latency time.Duration, others *Controller) {
+	if rand.N(hotSampleLatency) < latency {
+		h.addSample(slotSample{slot, max(float64(hotSampleLatency)/float64(latency), 1)}, others)
 	}
-	return h.slot.Load() == uint32(slot)+1
 }
 
-func (h *HotSlot) addSample(slot uint16, others *Controller) {
+func (h *HotSlot) addSample(sample slotSample, others *Controller) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if h.samples = append(h.samples, slot); len(h.samples) < hotSampleCount {
+	if h.samples = append(h.samples, sample); len(h.samples) < hotSampleCount {
 		return
 	}
 	current, isHot := h.GetSlot()
-	switch candidate := findMajority(h.samples); {
-	case 2*countEqual(h.samples, candidate) > hotSampleCount:
-		if h.slot.Swap(uint32(candidate)+1) != uint32(candidate)+1 {
-			// The first results of a flood already include its queue.
-			h.Controller.adoptBaseLatency(others)
-		}
-	case isHot && countEqual(h.samples, current) < minHotSampleCount && !h.Controller.IsLimiting():
+	candidate := findMajority(h.samples)
+	currentCount, _ := countSamples(h.samples, current)
+	switch candidateCount, writeShare := countSamples(h.samples, candidate); {
+	case h.Controller.IsLimiting():
 		// While clients shed a slot, its samples do not show its demand.
+	case 2*candidateCount > hotSampleCount:
+		if h.slot.Swap(uint32(candidate)+1) != uint32(candidate)+1 {
+			h.Controller.adoptWrites(others, writeShare)
+		}
+	case isHot && currentCount < minHotSampleCount:
 		h.slot.Store(0)
 	}
 	h.samples = h.samples[:0]
 }
 
-// findMajority returns the value that over half of samples have, if there is one. It is Boyer and Moore's vote.
-func findMajority(samples []uint16) (candidate uint16) {
+// findMajority returns the slot that over half of samples have, if there is one. It is Boyer and Moore's vote.
+func findMajority(samples []slotSample) (candidate uint16) {
 	lead := 0
 	for _, sample := range samples {
 		switch {
 		case lead == 0:
-			candidate, lead = sample, 1
-		case sample == candidate:
+			candidate, lead = sample.slot, 1
+		case sample.slot == candidate:
 			lead++
 		default:
 			lead--
@@ -75,11 +83,12 @@ func findMajority(samples []uint16) (candidate uint16) {
 	return candidate
 }
 
-func countEqual(samples []uint16, value uint16) (count int) {
+func countSamples(samples []slotSample, slot uint16) (count int, writeShare float64) {
+	var slotWriteCount, totalWriteCount float64
 	for _, sample := range samples {
-		if sample == value {
-			count++
+		if totalWriteCount += sample.writeCount; sample.slot == slot {
+			count, slotWriteCount = count+1, slotWriteCount+sample.writeCount
 		}
 	}
-	return count
+	return count, slotWriteCount / totalWriteCount
 }

@@ -3,25 +3,32 @@ package admission
 import (
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
 
-func TestHotSlot_FollowsTheSlotWithMostWrites(t *testing.T) {
+func TestHotSlot_FollowsTheSlotWithMostWaitingWrites(t *testing.T) {
+	const usualLatency = 10 * time.Millisecond
 	var hot HotSlot
 	var others Controller
 	for _, step := range []struct {
 		slot          uint16
 		sharePercent  int
+		latency       time.Duration
 		isHotExpected bool
-	}{{7, 10, false}, {7, 95, true}, {7, 50, true}, {0, 95, true}, {0, 0, false}} {
-		for range 20 * hotSampleInterval * hotSampleCount {
-			slot := uint16(100 + rand.N(60_000))
+	}{
+		{7, 5, usualLatency, false}, {7, 95, usualLatency, true}, {7, 70, usualLatency, true}, {0, 95, usualLatency, true},
+		{0, 0, usualLatency, false}, {9, 25, 10 * usualLatency, true},
+	} {
+		for range 200 * hotSampleCount {
+			slot, latency := uint16(100+rand.N(60_000)), usualLatency
 			if rand.N(100) < step.sharePercent {
-				slot = step.slot
+				slot, latency = step.slot, step.latency
 			}
-			hot.RecordWrite(slot, &others)
+			hot.RecordWrite(slot, latency, &others)
 		}
-		require.Equal(t, step.isHotExpected, hot.RecordWrite(step.slot, &others), "%+v", step)
+		slot, isHot := hot.GetSlot()
+		require.Equal(t, step.isHotExpected, isHot && slot == step.slot, "%+v", step)
 	}
 }

@@ -108,6 +108,11 @@ func GetPayloadSize(request *onelogv1.Request) int {
 	return size
 }
 
+// HasSlot reports whether any operation of request has a key in slot.
+func HasSlot(request *onelogv1.Request, slot uint16) bool {
+	return slices.ContainsFunc(request.Operations, func(operation *onelogv1.Operation) bool { return keyspace.GetSlot(operation.Key) == slot })
+}
+
 // IsTransient reports whether response is an error that a retry can resolve.
 func IsTransient(response *onelogv1.Response) bool {
 	switch response.GetError().GetCode() {

@@ -98,7 +98,6 @@ type call struct {
 	// withdrawnCount is 0 unless isUnknown is set only because that many withdrawn attempts have no response yet.
 	withdrawnCount int32
 
-	slot                                  uint16
 	slowShift, renewalDelayCount          uint8
 	isRead, acceptsFollower, refusesRelay bool
 	// hasSession is false for a forwarded request, whose session is already bound to a name.

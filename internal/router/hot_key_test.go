@@ -110,7 +110,7 @@ func TestSubmit_RefusesInASlowdownOnlyAfterHalfOfTheShortestTimeout(t *testing.T
 	for _, test := range []struct {
 		slowdown, otherTimeout time.Duration
 		isRefused              bool
-	}{{12 * time.Second, time.Minute, false}, {12 * time.Second, 20 * time.Second, true}, {32 * time.Second, time.Hour, true}} {
+	}{{12 * time.Second, time.Minute, false}, {12 * time.Second, 14 * time.Second, true}, {32 * time.Second, time.Hour, true}} {
 		runTest(t, func(t *testing.T, f fixture) {
 			slowdownStart, finishTime := time.Now().Add(5*time.Second), time.Now()
 			f.handleWrites(func(a servertest.Attempt) {

@@ -193,10 +193,10 @@ func (r *Router) startCall(ctx context.Context, message *onelogv1.Request, done 
 	if failure == nil {
 		s := r.getShard(keyspace.GetShard(slot, uint32(len(r.shards))))
 		var selected *credits
-		if selected, failure = s.admitCall(ctx, request.IsRead(message), slot); failure == nil {
+		if selected, failure = s.admitCall(ctx, request.IsRead(message), message); failure == nil {
 			now := r.getNow()
 			c := r.newCall(ctx, message, done, now)
-			c.slot, c.credits = slot, selected
+			c.credits = selected
 			if failure = s.addCall(c, now); failure == nil {
 				return c
 			}

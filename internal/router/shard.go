@@ -282,8 +282,7 @@ func (s *shard) retryCall(a attempt, source *link, response *onelogv1.Response, 
 	case response.Error.Code == onelogv1.ErrorCode_ERROR_CODE_OVERLOADED:
 		r.overloadCount.Add(1)
 		// A write whose outcome is unknown still needs its result.
-		selected, _ := source.shedder.selectCredits(c.isRead, c.slot)
-		isLasting := selected.count.Load() != 0
+		isLasting := source.isShedding() || response.Error.Reason == request.ReasonShardBacklog
 		if !c.isUnknown && (c.overloadCount >= maxOverloadRetryCount || isLasting || !r.retryBudget.takeRetry()) {
 			return false
 		}

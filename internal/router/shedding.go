@@ -27,7 +27,7 @@ type credits struct {
 
 // shedder refuses the new calls of a link for which its node has given no credit.
 type shedder struct {
-	// hot replaces shared for the writes of hotSlot, while it has a count.
+	// hot replaces shared for the writes with any key in hotSlot, while it has a count.
 	shared, hot credits
 	hotSlot     atomic.Uint32
 	expiresAt   atomic.Int64
@@ -42,11 +42,11 @@ func newShedError() *onelogv1.Error {
 }
 
 // selectCredits also returns the counter of shed calls.
-func (s *shedder) selectCredits(isRead bool, slot uint16) (*credits, *atomic.Uint32) {
+func (s *shedder) selectCredits(isRead bool, message *onelogv1.Request) (*credits, *atomic.Uint32) {
 	switch {
 	case isRead:
 		return &s.shared, &s.shedReadCount
-	case s.hot.count.Load() != 0 && s.hotSlot.Load() == uint32(slot):
+	case s.hot.count.Load() != 0 && request.HasSlot(message, uint16(s.hotSlot.Load())):
 		return &s.hot, &s.shedHotCount
 	}
 	return &s.shared, &s.shedWriteCount
@@ -73,8 +73,8 @@ func (c *credits) setCredits(count, pauseMs uint32, now time.Duration) {
 }
 
 // admitCall returns the credits that a new call counts for, or nil if it must be shed.
-func (l *link) admitCall(ctx context.Context, isRead bool, slot uint16) *credits {
-	selected, shedCount := l.shedder.selectCredits(isRead, slot)
+func (l *link) admitCall(ctx context.Context, isRead bool, message *onelogv1.Request) *credits {
+	selected, shedCount := l.shedder.selectCredits(isRead, message)
 	count := selected.count.Load()
 	if count == 0 {
 		return selected
@@ -131,12 +131,12 @@ func (s *shard) getLastLink(isRead bool) *atomic.Pointer[link] {
 
 // admitCall returns the refusal of a new call, or else its credits, which are nil if the shard has no link.
 // It takes no lock: a flood of refusals would keep responses from it.
-func (s *shard) admitCall(ctx context.Context, isRead bool, slot uint16) (selected *credits, failure *onelogv1.Error) {
+func (s *shard) admitCall(ctx context.Context, isRead bool, message *onelogv1.Request) (selected *credits, failure *onelogv1.Error) {
 	switch target := s.getLastLink(isRead).Load(); {
 	case s.isFull():
 		failure = request.NewRefusalError(request.ReasonClientMemory, s.router.fullMessage)
 	case target != nil:
-		if selected = target.admitCall(ctx, isRead, slot); selected == nil {
+		if selected = target.admitCall(ctx, isRead, message); selected == nil {
 			failure = newShedError()
 		}
 	}

@@ -17,7 +17,7 @@ func TestUpdateTrigger_WaitsForTheLastCreditOnlyInAClientThatSheds(t *testing.T)
 		l := &link{router: &Router{startTime: time.Now()}, trigger: rpc.NewBatchTrigger(func() { fired <- struct{}{} })}
 		l.adoptCredits(&onelogv1.ResponseBatch{CreditCount: 2})
 		addCall := func() (mustFire bool) {
-			l.admitCall(t.Context(), false, 0).addCalls(1)
+			l.admitCall(t.Context(), false, nil).addCalls(1)
 			l.queue = append(l.queue, attempt{})
 			return l.updateTrigger()
 		}
@@ -28,7 +28,7 @@ func TestUpdateTrigger_WaitsForTheLastCreditOnlyInAClientThatSheds(t *testing.T)
 		}
 		require.True(t, addCall(), "before any call was shed")
 		addCall()
-		require.Nil(t, l.admitCall(t.Context(), false, 0))
+		require.Nil(t, l.admitCall(t.Context(), false, nil))
 		finishCalls()
 
 		require.False(t, addCall())

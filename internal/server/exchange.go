@@ -53,6 +53,10 @@ type exchange struct {
 	// isWaiting follows it during a long wait, in which the attempt is part of admission.Client.WaitingCount.
 	isCounted, isRead, isWaiting bool
 	countedShard                 uint32
+	payloadSize                  int32
+	// waitedSlot is slot, or that of the part of a transaction that has waited for participantDelay.
+	waitedSlot       uint16
+	participantDelay time.Duration
 	retryDeadline
 }
 

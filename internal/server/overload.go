@@ -75,13 +75,22 @@ func (c *caller) getSocketDelay(transitDelay time.Duration) time.Duration {
 	return transitDelay
 }
 
+func (e *exchange) classifyRequest() {
+	slot, hasHotSlot := e.batch.server.controllers.hot.GetSlot()
+	e.isRead, e.payloadSize, e.waitedSlot = request.IsRead(e.message), int32(request.GetPayloadSize(e.message)), e.slot
+	e.isHot = hasHotSlot && !e.isRead && request.HasSlot(e.message, slot)
+}
+
 // selectController returns nil for calls between shards, probes and scans. The node has a budget for each of them.
 func (e *exchange) selectController() (*admission.Controller, admission.Request) {
 	b := e.batch
 	if b.connection.class != request.ClassClient || e.isProbe || e.message.Scan != nil {
 		return nil, admission.Request{}
 	}
-	arrived := admission.Request{Client: &b.flows.shared, Shard: e.countedShard, IsRead: e.isRead, TransitDelay: b.socketDelay}
+	arrived := admission.Request{
+		Client: &b.flows.shared, Shard: e.countedShard, IsRead: e.isRead, TransitDelay: b.socketDelay,
+		Size: int(e.payloadSize), OperationCount: len(e.message.Operations),
+	}
 	if deadline := e.getDeadline(); deadline != 0 {
 		arrived.Timeout = deadline - b.readAt + b.socketDelay
 	}
@@ -106,8 +115,7 @@ func (e *exchange) enterController() (mayStart bool) {
 	if e.countedShard = e.shard; len(e.message.Operations) > 1 {
 		e.countedShard = keyspace.GetShard(keyspace.GetSlot(e.message.Operations[len(e.message.Operations)-1].Key), e.batch.view.getShardCount())
 	}
-	e.isRead = request.IsRead(e.message)
-	e.isHot = !e.isRead && s.controllers.hot.RecordWrite(e.slot, &s.controllers.shared)
+	e.classifyRequest()
 	controller, arrived := e.selectController()
 	if controller == nil || controller.AdmitRequest(arrived, now) {
 		e.isCounted = controller != nil
@@ -124,7 +132,7 @@ func (e *exchange) enterController() (mayStart bool) {
 
 // recordOverdue counts a request whose timeout has passed before it was read.
 func (e *exchange) recordOverdue() {
-	e.isRead = request.IsRead(e.message)
+	e.classifyRequest()
 	if controller, arrived := e.selectController(); controller != nil {
 		controller.RecordOverdue(arrived, e.batch.readAt)
 	}
@@ -160,23 +168,41 @@ func (e *exchange) ObserveLongWait() {
 	e.finishCount(admission.ResultRedirected)
 }
 
+// ObserveParticipantQueue implements shard.QueueObserver.
+func (e *exchange) ObserveParticipantQueue(slot uint16, delay time.Duration) {
+	e.waitedSlot, e.participantDelay = slot, delay
+}
+
 // IsShortOfMemory implements shard.MemoryHolder.
 func (e *exchange) IsShortOfMemory() bool { return e.batch.connection.memory.Requests.IsHalfFull() }
 
 func (e *exchange) finishCount(result admission.Result) {
-	if e.isCounted {
-		controller, arrived := e.selectController()
-		controller.FinishRequest(arrived, result, e.batch.readAt, e.batch.server.getUptime())
-		e.isCounted = false
+	if !e.isCounted {
+		return
+	}
+	s := e.batch.server
+	controller, finished := e.selectController()
+	now := s.getUptime()
+	e.isCounted, finished.ParticipantDelay = false, e.participantDelay
+	controller.FinishRequest(finished, result, e.batch.readAt, now)
+	if !e.isRead && result != admission.ResultRedirected {
+		s.controllers.hot.RecordWrite(e.waitedSlot, now-e.batch.readAt+e.batch.socketDelay, &s.controllers.shared)
 	}
 }
 
-func (c *controllers) recordShed(batch *onelogv1.RequestBatch, now time.Duration) {
-	if batch.HasCredits {
-		c.shared.ExpectOverload(now)
+// GetAdmissionLoad returns the sums over the node's controllers.
+func (s *Server) GetAdmissionLoad() admission.Load {
+	now := s.getUptime()
+	shared, hot := s.controllers.shared.GetLoad(now), s.controllers.hot.Controller.GetLoad(now)
+	return admission.Load{
+		WaitingCount: shared.WaitingCount + hot.WaitingCount, RefusedCount: shared.RefusedCount + hot.RefusedCount,
+		HasCredits: shared.HasCredits || hot.HasCredits,
 	}
-	c.shared.RecordShed(batch.ShedReadCount, batch.ShedWriteCount, now)
-	c.hot.Controller.RecordShed(0, batch.ShedHotCount, now)
+}
+
+func (c *controllers) recordShed(batch *onelogv1.RequestBatch, flows *clientFlows, now time.Duration) {
+	c.shared.RecordShed(&flows.shared, uint64(batch.ShedReadCount)+uint64(batch.ShedWriteCount), now)
+	c.hot.Controller.RecordShed(&flows.hot, uint64(batch.ShedHotCount), now)
 }
 
 func (s *Server) addCredits(batch *onelogv1.ResponseBatch, flows *clientFlows) {

@@ -162,7 +162,7 @@ func (r *streamReceiver) submitBatch(batch *onelogv1.RequestBatch, messageBytes 
 		caller: r.caller, view: r.server.loadView(), allowsForwarding: !batch.DisableForwarding, messageBytes: messageBytes, pendingCount: count,
 		sentAt: now - r.transit.measureDelay(batch.SentAtMs, now), clientLoad: uint32(r.queue.addPending(count)),
 	}
-	r.server.controllers.recordShed(batch, now)
+	r.server.controllers.recordShed(batch, r.caller.flows, now)
 	r.server.metrics.batchSize.Observe(float64(count))
 	exchanges := make([]exchange, count)
 	for index, message := range batch.Requests {

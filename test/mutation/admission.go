@@ -11,7 +11,7 @@ var admissionMutations = []mutation{
 	},
 	{
 		name:         "hot_slot_shares_the_limit",
-		replacements: []replacement{{"internal/admission/hot.go", "return h.slot.Load() == uint32(slot)+1", "return false"}},
+		replacements: []replacement{{"internal/server/overload.go", "e.isHot = hasHotSlot &&", "e.isHot = false && hasHotSlot &&"}},
 		tests:        []testName{{"internal/router", "TestDo_ServesOtherKeysOfTheShardOfAHotKey"}},
 	},
 	{

@@ -1,0 +1,231 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// runOnSharedHost pauses the leader, its followers or its clients for 100 to 500 ms, every 1.5 s on average. It returns the count of errors.
+func (m *nodeModel) runOnSharedHost(durationMs, loadPercent int) (errorCount int) {
+	run := func(durationMs, loadPercent int) {
+		result := m.runFor(durationMs, loadPercent)
+		errorCount += result.refusedCount + result.timeoutCount
+	}
+	for endAt, speedPercent := m.now+time.Duration(durationMs)*time.Millisecond, m.speedPercent; m.now < endAt; {
+		m.commitDelay = time.Duration(2+m.random.IntN(20)) * time.Millisecond
+		run(m.random.IntN(2400), loadPercent)
+		switch pauseMs := 100 + m.random.IntN(400); m.random.IntN(4) {
+		case 0:
+			m.speedPercent = 0
+			run(pauseMs, loadPercent)
+		case 1:
+			m.commitDelay = time.Hour
+			run(pauseMs, loadPercent)
+		case 2:
+			// The clients then catch up within 10 to 300 ms.
+			catchUpMs := 10 + m.random.IntN(290)
+			run(pauseMs, 0)
+			run(catchUpMs, loadPercent+loadPercent*pauseMs/catchUpMs)
+		case 3:
+			m.speedPercent = 10
+			run(pauseMs, loadPercent)
+		}
+		m.speedPercent = speedPercent
+	}
+	return errorCount
+}
+
+func TestController_RefusesNothingOnAHostThatPausesAndStealsCPU(t *testing.T) {
+	for seed, test := range []struct {
+		loadPercent, stolenSpeedPercent int
+		timeout                         time.Duration
+	}{{25, 50, 3 * time.Second}, {35, 50, 5 * time.Second}, {40, 50, 30 * time.Second}, {50, 50, 2 * time.Minute}, {50, 70, 5 * time.Second}} {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			m := newNodeModel(2000)
+			m.random, m.timeout = rand.New(rand.NewPCG(uint64(seed), 2)), test.timeout
+			m.runFor(5000, test.loadPercent)
+			for _, m.speedPercent = range []int{100, test.stolenSpeedPercent, 100} {
+				require.Zero(t, m.runOnSharedHost(60_000, test.loadPercent), "%+v at %d%% speed", test, m.speedPercent)
+			}
+		})
+	}
+}
+
+func TestController_RefusesNothingWhenLeadersArrive(t *testing.T) {
+	m := newNodeModel(2000)
+	m.timeout = 30 * time.Second
+	m.runFor(5000, 5)
+	// The calls have waited for an election, and the first commits are slow.
+	m.commitDelay = 400 * time.Millisecond
+	refusedCount := m.runFor(20, 2500).refusedCount + m.runFor(1000, 50).refusedCount
+	m.commitDelay = 10 * time.Millisecond
+	require.Zero(t, refusedCount+m.runFor(3000, 50).refusedCount)
+
+	m = newNodeModel(2000)
+	m.timeout, m.speedPercent = 30*time.Second, 10
+	refusedCount = m.runFor(550, 50).refusedCount
+	m.speedPercent = 100
+	require.Zero(t, refusedCount+m.runFor(3000, 50).refusedCount, "on a node without earlier requests, whose caches are cold")
+}
+
+func TestController_LimitsASlowdownOnlyAtHalfOfTheTimeout(t *testing.T) {
+	m := newNodeModel(60)
+	m.timeout = 8 * time.Second
+	m.runFor(15_000, 50)
+	// The backlog grows by half of the arrivals.
+	m.speedPercent = 25
+	require.Zero(t, m.runFor(7000, 50).refusedCount)
+	during := m.runFor(8000, 50)
+	require.Positive(t, during.refusedCount)
+	require.Zero(t, during.timeoutCount)
+}
+
+func TestController_DoesNotCountAStallTowardASlowdown(t *testing.T) {
+	for _, stallMs := range []int{2000, 3000, 4000} {
+		m := newNodeModel(60)
+		m.timeout = 6 * time.Second
+		m.runFor(15_000, 20)
+		refusedCount := 0
+		for _, phase := range []struct{ speedPercent, durationMs int }{{0, stallMs}, {5, 1000}, {100, 5000}} {
+			m.speedPercent = phase.speedPercent
+			refusedCount += m.runFor(phase.durationMs, 20).refusedCount
+		}
+		require.Zero(t, refusedCount, "stall of %d ms", stallMs)
+	}
+}
+
+func TestController_LimitsAMildOrUnevenOverload(t *testing.T) {
+	for name, test := range map[string]struct{ loadPercent, loadMs, gapMs int }{
+		"mild": {110, 1000, 0}, "gaps": {200, 400, 200}, "batches": {3000, 100, 900},
+	} {
+		m := newNodeModel(60)
+		m.timeout = time.Minute
+		m.runFor(10_000, 50)
+		for startAt := m.now; !m.HasCredits(); m.runFor(test.gapMs, 0) {
+			require.Less(t, m.now-startAt, 10*time.Second, name)
+			m.runFor(test.loadMs, test.loadPercent)
+		}
+	}
+}
+
+func TestController_GivesNoCreditsToAClosedLoop(t *testing.T) {
+	for _, latencyMs := range []int{100, 450, 2000} {
+		m := newNodeModel(60)
+		m.timeout, m.maxUnansweredCount = 30*time.Second, 100*nodeCapacityPerMs
+		m.runFor(10_000, 300)
+		// The requests of the whole loop collect at this node.
+		for ; m.maxUnansweredCount < latencyMs*nodeCapacityPerMs; m.maxUnansweredCount += 10 * nodeCapacityPerMs {
+			m.runFor(50, 300)
+		}
+		m.runOnSharedHost(20_000, 300)
+		require.Zero(t, m.refusedCount, "latency of %d ms", latencyMs)
+	}
+}
+
+// The few slow requests wait for a lock, or for a shard that catches up.
+func TestController_EndsTheCreditsOfAnIdleNodeBesideSlowRequests(t *testing.T) {
+	for _, clientCount := range []int{1, 300, 2000} {
+		m := newNodeModel(clientCount)
+		m.commitDelay, m.timeout = 5*time.Millisecond, 30*time.Second
+		m.runFor(3000, 50)
+		require.Positive(t, m.runFor(4000, 300).refusedCount)
+		m.slowShardCount = 3
+		m.runFor(3000, 60)
+		require.False(t, m.HasCredits(), "%d clients", clientCount)
+	}
+}
+
+func TestController_EndsTheCreditsOnAHostThatPauses(t *testing.T) {
+	for _, clientCount := range []int{1, 300, 2000} {
+		m := newNodeModel(clientCount)
+		m.timeout = 30 * time.Second
+		m.runFor(3000, 50)
+		require.Positive(t, m.runFor(4000, 300).refusedCount)
+		m.runOnSharedHost(3000, 50)
+		require.Zero(t, m.runOnSharedHost(20_000, 50), "%d clients", clientCount)
+	}
+}
+
+// flowModel is a client that obeys its credits.
+type flowModel struct {
+	Client
+	// One request of size arrives every intervalUs.
+	size, intervalUs int
+	credits          Credits
+	resumeAt         time.Duration
+	controller       *Controller
+
+	unansweredCount, servedCount, refusedCount int
+	totalLatency                               time.Duration
+}
+
+// runFlows serves the flows in order, at a cost of 1 per 100 µs, and returns with the counts of the last half of duration.
+// With isRemote, the queue is in another shard.
+func runFlows(flows []*flowModel, isRemote bool, duration time.Duration) {
+	type queued struct {
+		flow                 *flowModel
+		request              Request
+		admittedAt, finishAt time.Duration
+	}
+	var queue []queued
+	const stepUs = 10
+	for us, idleAt := 0, time.Duration(0); us < int(duration.Microseconds()); us += stepUs {
+		now := time.Hour + time.Duration(us)*time.Microsecond
+		for _, f := range flows {
+			if us == int(duration.Microseconds())/2 {
+				f.servedCount, f.refusedCount, f.totalLatency = 0, 0, 0
+			}
+			if us%f.intervalUs != 0 {
+				continue
+			}
+			request := Request{Client: &f.Client, Size: f.size, Timeout: time.Second}
+			if f.credits.Count != 0 && (f.unansweredCount >= int(f.credits.Count) || now < f.resumeAt) {
+				f.controller.RecordShed(&f.Client, 1, now)
+				f.refusedCount++
+			} else if f.controller.AdmitRequest(request, now) {
+				request.ParticipantDelay = map[bool]time.Duration{true: max(idleAt-now, 0)}[isRemote]
+				idleAt = max(idleAt, now) + time.Duration(request.getCost())*100*time.Microsecond
+				queue, f.unansweredCount = append(queue, queued{f, request, now, idleAt + 2*time.Millisecond}), f.unansweredCount+1
+			} else {
+				f.refusedCount++
+			}
+		}
+		for ; len(queue) > 0 && queue[0].finishAt <= now; queue = queue[1:] {
+			f := queue[0].flow
+			f.controller.FinishRequest(queue[0].request, ResultServed, queue[0].admittedAt, now)
+			f.credits = f.controller.GetCredits(&f.Client, now)
+			f.resumeAt, f.totalLatency = now+f.credits.Pause, f.totalLatency+now-queue[0].admittedAt
+			f.unansweredCount, f.servedCount = f.unansweredCount-1, f.servedCount+1
+		}
+	}
+}
+
+// The small client sends four times as many requests as the large one, for a fifth of the capacity.
+func TestController_ShedsTheClientWithMostBytesFirst(t *testing.T) {
+	var controller Controller
+	large, small := &flowModel{size: 64 << 10, intervalUs: 2000, controller: &controller}, &flowModel{intervalUs: 500, controller: &controller}
+	runFlows([]*flowModel{large, small}, false, 12*time.Second)
+	require.Zero(t, small.refusedCount)
+	require.Greater(t, large.servedCount*33+small.servedCount, 6*10_000*9/10)
+}
+
+func TestController_CountsTheQueueOfAParticipantInFullOnIdleNodes(t *testing.T) {
+	for _, homeCount := range []int{4, 45} {
+		var flows []*flowModel
+		for index := range homeCount {
+			flows = append(flows, &flowModel{intervalUs: 30*homeCount + 10*(index%3), controller: &Controller{GetUtilization: func() float64 { return 0.2 }}})
+		}
+		runFlows(flows, true, 10*time.Second)
+		servedCount, totalLatency := 0, time.Duration(0)
+		for _, f := range flows {
+			servedCount, totalLatency = servedCount+f.servedCount, totalLatency+f.totalLatency
+		}
+		t.Logf("%d homes: %d served, mean latency %v", homeCount, servedCount, totalLatency/time.Duration(servedCount))
+		require.Greater(t, servedCount, 5*10_000*9/10, "%d homes", homeCount)
+		require.Less(t, totalLatency/time.Duration(servedCount), 2*targetQueueDelay, "%d homes", homeCount)
+	}
+}
