@@ -52,7 +52,15 @@ small replay budget. That gain is given up. It was never measured at the default
 | `clock-leads`, `cluster-time` | An earlier lead or time | The boot number rejects one of an earlier boot, and the latest stored time of all nodes counts |
 
 **What remains.** A device that loses the write to a new file shows whatever the file system has freed there, unless it has discarded that. That passes only if it is a table block with the same offset in
-its file and the same length. In a minute of the first script's load on ext4 without `discard`, none of 747 small tables was on the first block of an earlier one. Binding the checksums to the size would not exclude it either. That takes a digest per block, outside the table.
+its file and the same length. In a minute of the first script's load on ext4 without `discard`, none of 747 small tables was on the first block of an earlier one. Binding the checksums to the size would not exclude it either. `TestExpectedFailure_LostWriteOverAFreedTableIsDetected` shows the earlier record.
+
+A later attempt masked each table with a hash of its file name, below Pebble, which has no hook for a block's checksum. It detected that table, and is in commit PROTOTYPE. It was not kept:
+
+- A flushed table gets its name only at its ingestion, so the link becomes a copy. For 68 tables, the creations, writes and syncs rose from 68 to 136 each. The time was not measured.
+- The engine's tests of `inspect`, of salvage and of failing compactions failed with it, and their causes were not examined.
+- It needs the store ID in the hash, a record of the first masked file, and a format version. No search of the files would find an erased value, so the checks of a purge would prove nothing.
+
+So a fix exists, and its cost is in the flushes. Left to try: a salt that the staged table draws and that its final name carries, which needs no copy, or a file of digests per sector beside each table.
 
 **Tests.** `TestLostWrite_ToATableNeverRestoresAnEarlierOne` loses every range of sectors. `TestRemove_KeepsTheContentOfAnOperatorsHardLink` and the case `lost_write` of
 `TestPositions_DescribeOnlyCompleteTablesOfTheirReplica` cover the other two. The simulation has the fault "lost write", and `TestLostWrites_OfOneDiskChangeNoAnswer` applies it to each kind of file.
