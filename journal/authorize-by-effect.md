@@ -35,6 +35,18 @@ the whole certificate would show its holder only a TLS alert.
 
 An import with a certificate for some prefixes logs up to 30 denials at its start, and makes one more write per shard. If it is resumed, a shard that only an earlier run has written keeps a progress record of at most 270 bytes.
 
+## What this fix broke in an upgrade
+
+An independent check by a model found both.
+
+**A repeat was denied.** `992f56b7` applies a payment that begins with a check of a read-only key. After the upgrade its repeat was `not applied`, which invites a second payment. Such a request now
+reaches the leader with `replays_only`, and gets the stored result of the same operations or the denial. It stores and extends nothing, and a denial does not tell whether the key is taken.
+The denial now needs a leader. One of `992f56b7` ignores the field and applies the request, as it does when that certificate calls it directly. `TestSecurity/AReadOnlyFirstKeyGetsOnlyItsOwnRepeat` covers it.
+
+**The previous `import` raised no versions** with a certificate for some prefixes, because it ignores the denial of its counter. A shard now raises its counter at the first write with an import's position
+(`TestImportPosition_RaisesTheVersionsToTheTime`). From a pipe without `--checkpoint`, that command sends no position. Its puts then differ from others only by `is_bulk`, which any client may set, and
+which would give those clients versions of 8 bytes. That remains as `TestExpectedFailure_ImportWithoutPositionsRaisesTheVersionsToTheTime`.
+
 ## Tests
 
 `TestAuthorize_RequiresWhatEachOperationAndOptionStoresAndReveals` combines every operation type in four positions with every field of the request, by reflection, for six certificates.

@@ -40,3 +40,8 @@ but a resolve could then never report an absent key. `TestStoredResult_TellsAnOm
 
 `TestUnknownOutcome` runs the manual's loop and its `resolve` command, and fails if its copy of the loop differs from the page. It compares the three kinds of results over HTTP and on the command line.
 `test/conformance` checks the mark in all four libraries.
+
+## Clients of `9b471f3`
+
+They lack `is_erased`, and read an erased result as a counter of 0, as they did from `992f56b7`. Their outcome is right. A plain gRPC client of either release sends the same bytes, and one of
+`992f56b7` is promised `applied` with the mark, so no response suits both. `TestExternalExpectedFailure_ClientOfFormat4SeesAnErasedResult` shows it.

@@ -31,12 +31,16 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 	fingerprint := computeFingerprint(task.Request.Operations, scratch)
 	graceMs := uint64(request.GetRetryDurationMs(task.Request.Idempotency))
 	callStart := e.getCallStart(task.Request, graceMs)
+	replaysOnly := task.Request.Idempotency.ReplaysOnly
 	if index := e.findStoredResult(task, scratch); index >= 0 {
 		stored := scratch.records[index]
 		if refusal := e.checkReplacement(task.Request); refusal != nil {
 			return refusal
 		}
 		response := decodeResult(stored, fingerprint, task.Request.Operations)
+		if replaysOnly && !response.IsReplayed {
+			return newStorageDenial(task.Request)
+		}
 		// No call starts after the present, so the clock that has dated it is ahead by that difference.
 		datingErrorMs := min(callStart-min(callStart, e.getMeasuredTime()), maxDatingErrorMs)
 		// An imported record names no grace period.
@@ -48,7 +52,9 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 		if response.IsPastRetention && stored.Version > 1 {
 			return &onelogv1.Response{Outcome: request.Unknown, Error: request.NewPastRetentionError()}
 		}
-		e.extendGrace(task, index, callStart, graceMs, scratch)
+		if !replaysOnly {
+			e.extendGrace(task, index, callStart, graceMs, scratch)
+		}
 		return response
 	}
 	if refusal := e.checkRetryDeadline(task.Request); refusal != nil {
@@ -59,6 +65,9 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 	}
 	if refusal := e.checkGraceBounds(callStart, graceMs); refusal != nil {
 		return refusal
+	}
+	if replaysOnly {
+		return newStorageDenial(task.Request)
 	}
 	var response, storedResponse *onelogv1.Response
 	if first := task.Request.Operations[0]; first.Type == request.Resolve {
@@ -90,6 +99,12 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 		e.logForeignResult(keyspace.KindIdempotency, expiresAt)
 	}
 	return response
+}
+
+// newStorageDenial refuses a request with Idempotency.replays_only, and does not reveal whether its key has another result.
+func newStorageDenial(message *onelogv1.Request) *onelogv1.Response {
+	return NewRefusal(onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, fmt.Sprintf("the certificate has no write permission for key %.128q of the first operation, "+
+		"whose partition key stores the idempotency key: put a write first", message.Operations[0].Key))
 }
 
 // extendGrace keeps the record at index until the retry deadline of every earlier transmission of task has passed.

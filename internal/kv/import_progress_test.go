@@ -71,3 +71,10 @@ func TestImportPosition_ExpiresAfterTheEndAndItsDelayedAttempts(t *testing.T) {
 	shard.now = progress.ExpiresAt
 	requireError(t, shard.executeRequest(delayed), request.Unknown, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED)
 }
+
+// The import of release 992f56b7 sends such puts for a pipe without a checkpoint. See docs/reference/known-issues.md.
+func TestExpectedFailure_ImportWithoutPositionsRaisesTheVersionsToTheTime(t *testing.T) {
+	message := buildPut("key", nil, 0)
+	message.IsBulk = true
+	require.EqualValues(t, 1, newTimedShard(t).executeRequest(message).Results[0].Version)
+}

@@ -226,6 +226,9 @@ func (e *exchange) forwardRequest(now time.Duration) {
 }
 
 func (e *exchange) finishExchange(response *onelogv1.Response) {
+	if response.Error.GetCode() == onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED && e.message.Idempotency.GetReplaysOnly() {
+		e.batch.server.logDeniedRequest(e.batch.principal, e.batch.connection)
+	}
 	if e.isUnknown {
 		router.KeepUnknown(response)
 	}

@@ -43,6 +43,7 @@ func createCertificates(t *testing.T) certificateDirectory {
 	for _, arguments := range []string{
 		"ca", "node node --host 127.0.0.1,localhost", "admin admin", "backup backup", "client monitor", "client follower --read {b}/",
 		"client owner --read {a}/ --write {a}/", "client reader --read {a}/", "client writer --write {a}/", "client other --read {a}x --write {a}x",
+		"client reporter --read {a}/ --write {a}x --write {b}/ --write {c}/",
 	} {
 		commandLine{}.requireStatus(t, 0, append([]string{"cert", "--dir", directory}, strings.Fields(arguments)...)...)
 	}
@@ -136,6 +137,7 @@ func TestSecurity(t *testing.T) {
 	t.Run("ListenersRequireCertificates", c.testListeners)
 	t.Run("PrefixRolesHoldOnEveryProtocolAndNode", c.testPrefixRoles)
 	t.Run("StoredRepliesNeedPermission", c.testStoredReplies)
+	t.Run("AReadOnlyFirstKeyGetsOnlyItsOwnRepeat", c.testReadOnlyFirstKey)
 	t.Run("NoKeyIsExempt", c.testExemptions)
 	t.Run("AdministrationNeedsRoleAndIsLogged", c.testAdministration)
 	t.Run("CallsAreRefusedBeforeTheirMessageIsRead", c.testEarlyRefusals)
@@ -247,6 +249,29 @@ func (c secureCluster) testStoredReplies(t *testing.T) {
 		resolve("reader", "{a}/secret", 403)
 		s.newHTTPClient(c.loadConfig(t, "other")).RequireStatus(t, 403, "DELETE", "/v1/partition/{a}x", "")
 	}
+}
+
+// The administrator stores what release 992f56b7 let the reporter store.
+func (c secureCluster) testReadOnlyFirstKey(t *testing.T) {
+	requireApplied, requireDenied := newOutcomeCheck(t, request.Applied), newRefusalCheck(t, codes.PermissionDenied, "put a write first")
+	for index, s := range c.servers {
+		for _, writtenKey := range []string{"{a}x/report", "{b}/report", "{c}/report"} {
+			key := fmt.Sprint(writtenKey, index)
+			transact := func(name, value string) (*onelogv1.Response, error) {
+				return onelogv1.NewKVClient(s.dialGRPC(t, c.loadConfig(t, name))).Transact(devtest.NewContext(t), &onelogv1.TransactRequest{
+					Idempotency: newIdempotency(key),
+					Operations:  []*onelogv1.Operation{{Type: request.Get, Key: []byte("{a}/secret")}, {Type: request.Put, Key: []byte(key), Value: []byte(value)}},
+				})
+			}
+			requireDenied(transact("reporter", "denied"))
+			_, err := c.newClient(t, "admin").Get(devtest.NewContext(t), key)
+			require.ErrorIs(t, err, client.ErrNotFound)
+			version := requireApplied(transact("admin", "first"))[1].Version
+			require.Equal(t, version, requireApplied(transact("reporter", "first"))[1].Version)
+			requireDenied(transact("reporter", "other"))
+		}
+	}
+	devtest.WaitUntil(t, "the log line of a denial", func() bool { return strings.Contains(c.servers[0].readLog(t), `"request denied" principal=reporter`) })
 }
 
 func (c secureCluster) testExemptions(t *testing.T) {

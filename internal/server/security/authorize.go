@@ -12,7 +12,8 @@ import (
 // Authorize checks a request by what it can store and reveal. It precedes validation, so the request
 // may be malformed. It also precedes deduplication, so it guards stored replies.
 //
-// Invariant: every key of an authorized request is under a prefix of the principal.
+// Invariant: every key of an authorized request is under a prefix of the principal. One that may not write
+// the key of its first operation, whose partition has the result, is limited to Idempotency.replays_only.
 func (p *Principal) Authorize(message *onelogv1.Request) *onelogv1.Error {
 	if p.IsPrivileged() {
 		return nil
@@ -31,8 +32,8 @@ func (p *Principal) Authorize(message *onelogv1.Request) *onelogv1.Error {
 		}
 	}
 	if message.Idempotency != nil && !request.IsRead(message) && !hasPrefix(p.WritePrefixes, message.Operations[0].Key) {
-		return p.NewDenial("certificate %q has no write permission for key %.128q of the first operation, whose partition key stores the idempotency key: put a write first, but only in a new payment",
-			p.Name, message.Operations[0].Key)
+		// Release 992f56b7 has applied such requests, so a denial of their repeat would hide a payment.
+		message.Idempotency.ReplaysOnly = true
 	}
 	return nil
 }

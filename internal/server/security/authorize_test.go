@@ -40,9 +40,11 @@ var allowedByCondition = map[onelogv1.Condition]string{
 	onelogv1.Condition_CONDITION_VERSION_IN: updaters, onelogv1.Condition_CONDITION_VERSION_NOT_IN: updaters,
 }
 
+// listAllowed omits the principals that get only a replay.
 func listAllowed(message *onelogv1.Request) string {
 	return strings.Join(slices.DeleteFunc(slices.Sorted(maps.Keys(testPrincipals)), func(name string) bool {
-		return testPrincipals[name].Authorize(message) != nil
+		authorized := message.CloneVT()
+		return testPrincipals[name].Authorize(authorized) != nil || !authorized.EqualVT(message)
 	}), " ")
 }
 
@@ -98,6 +100,8 @@ func TestAuthorize_RequiresWhatEachOperationAndOptionStoresAndReveals(t *testing
 					return
 				case name.Parent().Name() == "Imported" && name.Name() != "version_counter":
 					expected = administrators
+				case name.Name() == "replays_only":
+					// Such a request stores nothing.
 				case name.Parent().Name() == "Idempotency" && allowed == readers && len(message.Operations) == 2 && message.Operations[0] == operation:
 					// The idempotency key is stored in the partition of the first operation.
 					expected = updaters

@@ -1010,8 +1010,10 @@ type Idempotency struct {
 	AlternateKey []byte `protobuf:"bytes,3,opt,name=alternate_key,json=alternateKey,proto3" json:"alternate_key,omitempty"`
 	// Stores a new result under alternate_key instead of key.
 	StoreUnderAlternateKey bool `protobuf:"varint,4,opt,name=store_under_alternate_key,json=storeUnderAlternateKey,proto3" json:"store_under_alternate_key,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The request gets only the stored result of the same operations, and is otherwise denied. A node sets this for a caller that may not store one.
+	ReplaysOnly   bool `protobuf:"varint,5,opt,name=replays_only,json=replaysOnly,proto3" json:"replays_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Idempotency) Reset() {
@@ -1068,6 +1070,13 @@ func (x *Idempotency) GetAlternateKey() []byte {
 func (x *Idempotency) GetStoreUnderAlternateKey() bool {
 	if x != nil {
 		return x.StoreUnderAlternateKey
+	}
+	return false
+}
+
+func (x *Idempotency) GetReplaysOnly() bool {
+	if x != nil {
+		return x.ReplaysOnly
 	}
 	return false
 }
@@ -3369,12 +3378,13 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"time_epoch\x18\x05 \x01(\x04R\ttimeEpoch\":\n" +
 	"\tShardTime\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x04R\x06timeMs\x12\x14\n" +
-	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xa2\x01\n" +
+	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\"\xc5\x01\n" +
 	"\vIdempotency\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12!\n" +
 	"\fretention_ms\x18\x02 \x01(\x04R\vretentionMs\x12#\n" +
 	"\ralternate_key\x18\x03 \x01(\fR\falternateKey\x129\n" +
-	"\x19store_under_alternate_key\x18\x04 \x01(\bR\x16storeUnderAlternateKey\"\xf0\x01\n" +
+	"\x19store_under_alternate_key\x18\x04 \x01(\bR\x16storeUnderAlternateKey\x12!\n" +
+	"\freplays_only\x18\x05 \x01(\bR\vreplaysOnly\"\xf0\x01\n" +
 	"\vScanRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1f\n" +
 	"\vstart_after\x18\x02 \x01(\fR\n" +

@@ -172,6 +172,7 @@ func (m *Idempotency) CloneVT() *Idempotency {
 	r := new(Idempotency)
 	r.RetentionMs = m.RetentionMs
 	r.StoreUnderAlternateKey = m.StoreUnderAlternateKey
+	r.ReplaysOnly = m.ReplaysOnly
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1118,6 +1119,9 @@ func (this *Idempotency) EqualVT(that *Idempotency) bool {
 		return false
 	}
 	if this.StoreUnderAlternateKey != that.StoreUnderAlternateKey {
+		return false
+	}
+	if this.ReplaysOnly != that.ReplaysOnly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2526,6 +2530,16 @@ func (m *Idempotency) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReplaysOnly {
+		i--
+		if m.ReplaysOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.StoreUnderAlternateKey {
 		i--
@@ -4731,6 +4745,9 @@ func (m *Idempotency) SizeVT() (n int) {
 	if m.StoreUnderAlternateKey {
 		n += 2
 	}
+	if m.ReplaysOnly {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6587,6 +6604,26 @@ func (m *Idempotency) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.StoreUnderAlternateKey = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplaysOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplaysOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12886,6 +12923,26 @@ func (m *Idempotency) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.StoreUnderAlternateKey = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplaysOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReplaysOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
