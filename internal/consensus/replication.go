@@ -149,7 +149,8 @@ func (g *Group) recordAcknowledgement(from *member, index uint64) {
 	if from.MaybeUpdate(index) {
 		from.advanced = true
 		g.leader.mayCommit = g.leader.mayCommit || index > g.hardState.Commit
-	} else if index != from.Match || from.State != tracker.StateProbe {
+	} else if index == 0 || index != from.Match || from.State != tracker.StateProbe {
+		// The index 0 answers a message of an earlier term, and says nothing about the log.
 		return
 	}
 	if from.link == nil {

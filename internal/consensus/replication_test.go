@@ -28,3 +28,14 @@ func TestLeader_SendsOneSmallAppendAtATimeOverACongestedLink(t *testing.T) {
 	require.EqualValues(t, congestedAppendBytes/entrySize, maxUnacknowledgedCount)
 	require.Equal(t, leader.GetLastIndex(), follower.Match)
 }
+
+func TestLeader_TakesTheAnswerToAnEarlierTermForNoAcknowledgement(t *testing.T) {
+	g := newTestGroup(t, 3)
+	g.startCampaign(1)
+	g.runUntilIdle(connectNodes(1, 2))
+	leader := g.hosts[1].replica
+	nextIndex := leader.findMember(3).Next
+	g.deliverMessage(wire.Message{Kind: kindAppendResponse, From: 3, To: 1, Term: leader.term})
+	require.False(t, leader.findMember(3).receivesSnapshot)
+	require.Equal(t, nextIndex, leader.findMember(3).Next)
+}
