@@ -101,8 +101,6 @@ type Router struct {
 	// standbyDialAt is the time before which no standby of a responsive leader is dialed.
 	standbyDialAt         atomic.Int64
 	lacksDescriptorsUntil atomic.Int64
-	// hasCreditsUntil is the end of the latest credits from any node, except those for a hot slot.
-	hasCreditsUntil atomic.Int64
 
 	retryCount, overloadCount, searchCount, batchCount, pingCount, connectionCount atomic.Uint64
 }

@@ -59,9 +59,6 @@ func (l *link) adoptCredits(batch *onelogv1.ResponseBatch) {
 	}
 	now := l.router.getNow()
 	s.expiresAt.Store(int64(now + admission.CreditLifetime))
-	if batch.CreditCount != 0 {
-		l.router.hasCreditsUntil.Store(int64(now + admission.CreditLifetime))
-	}
 	s.hotSlot.Store(batch.HotSlot)
 	s.shared.setCredits(batch.CreditCount, batch.PauseMs, now)
 	s.hot.setCredits(batch.HotCreditCount, batch.HotPauseMs, now)

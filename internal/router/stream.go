@@ -109,9 +109,6 @@ func (l *link) encodeBatch(buffer []byte, attempts []attempt, size int) []byte {
 	buffer = slices.Grow(buffer[:0], rpc.FrameHeaderSize+maxFramingSize+size)[:rpc.FrameHeaderSize]
 	buffer = appendVarintField(buffer, rpc.BatchDisableForwardingField, protowire.EncodeBool(!attempts[0].allowsForwarding))
 	buffer = l.shedder.appendShedCounts(l.appendSentAt(buffer, now))
-	if int64(now) < l.router.hasCreditsUntil.Load() {
-		buffer = appendVarintField(buffer, rpc.BatchHasCreditsField, 1)
-	}
 	for _, a := range attempts {
 		var storage [maxFramingSize]byte
 		suffix := appendVarintField(storage[:0], rpc.RequestIDField, a.id)

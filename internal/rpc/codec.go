@@ -19,7 +19,6 @@ const (
 	BatchShedWriteCountField    protowire.Number = 8
 	BatchShedReadCountField     protowire.Number = 9
 	BatchShedHotCountField      protowire.Number = 10
-	BatchHasCreditsField        protowire.Number = 11
 	BatchSubscribeField         protowire.Number = 4
 	RequestIDField              protowire.Number = 1
 	requestOperationsField      protowire.Number = 2

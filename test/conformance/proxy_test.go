@@ -40,8 +40,6 @@ type proxyGroup struct {
 	// connectionCount counts the connections that have a cluster ID, and lossCount those that an action has ended.
 	connectionCount, lossCount            atomic.Int64
 	maxBatchSize, shedCount, shedHotCount atomic.Int64
-	// hasCredits is that of the latest batch with requests.
-	hasCredits atomic.Bool
 	// refusalCount counts the transient errors of the nodes themselves.
 	refusalCount atomic.Int64
 	// editBatch, if set, changes each batch for the client.
@@ -202,9 +200,6 @@ func (c *proxiedConnection) editRequests(batch *onelogv1.RequestBatch) (continue
 	}
 	c.shedCount.Add(int64(batch.ShedWriteCount))
 	c.shedHotCount.Add(int64(batch.ShedHotCount))
-	if len(batch.Requests) > 0 {
-		c.hasCredits.Store(batch.HasCredits)
-	}
 	batch.Requests = forwarded
 	return len(answers.Responses) == 0 || writeBatch(c.client, &answers) == nil
 }

@@ -201,7 +201,7 @@ func TestConcurrentCalls_AreBatchedAndShedOnRequest(t *testing.T) {
 			var group sync.WaitGroup
 			for range 100 {
 				group.Go(func() {
-					if response := d.execute(newRequest(newIncrement(current.name, 1))); response.Outcome == request.Applied {
+					if response := d.execute(newRequest(newIncrement(current.name+"-first", 1), newIncrement(current.name, 1))); response.Outcome == request.Applied {
 						appliedCount.Add(1)
 					} else if assert.True(t, isOverloaded(response), response) && response.Error.Reason == request.ReasonClientBacklog {
 						shedCount.Add(1)
@@ -213,9 +213,7 @@ func TestConcurrentCalls_AreBatchedAndShedOnRequest(t *testing.T) {
 		// The first burst accumulates while the proxy delays the answer to the first ping.
 		to.proxies.setBatchEditor(func(*onelogv1.ResponseBatch) { time.Sleep(100 * time.Millisecond) })
 		devtest.WaitUntil(t, "calls share a batch", func() bool { sendBurst(); return to.proxies.maxBatchSize.Load() > 1 })
-		require.False(t, to.proxies.hasCredits.Load())
 		to.proxies.setBatchEditor(func(batch *onelogv1.ResponseBatch) { batch.CreditCount, batch.PauseMs = 1, 1 })
-		devtest.WaitUntil(t, "credits are reported", func() bool { sendBurst(); return to.proxies.hasCredits.Load() })
 		devtest.WaitUntil(t, "shed calls are reported", func() bool { sendBurst(); return to.proxies.shedCount.Load() > 0 })
 		hotSlot := uint32(keyspace.GetSlot([]byte(current.name)))
 		to.proxies.setBatchEditor(func(batch *onelogv1.ResponseBatch) {

@@ -82,7 +82,7 @@ export class Call {
   renewalCount = 0;
 
   constructor(
-    readonly request: kv.Request, readonly slot: number, readonly shard: Shard, timeoutMs: number,
+    readonly request: kv.Request, readonly shard: Shard, timeoutMs: number,
     readonly onDone: (response: kv.Response) => void,
   ) {
     const isRead = request.operations.every(({ type }) => type === kv.OperationType.GET || type === kv.OperationType.CHECK);

@@ -37,8 +37,8 @@ export class Node {
 }
 
 export interface Listener {
-  /** The end of the latest credits from any node. */
-  hasCreditsUntil: number;
+  /** Reports whether any key of call is in slot. */
+  hasSlot(call: Call, slot: number): boolean;
   /** Takes the responses out of connection.sent. */
   handleBatch(connection: Connection, batch: kv.ResponseBatch): void;
   /** Takes calls that the connection has given up. */
@@ -79,7 +79,7 @@ export class Connection {
 
   /** Reports whether a new call has no credit, and counts it. Otherwise it takes one until it finishes or retries. */
   shedCall(call: Call): boolean {
-    const kind = call.kind === "write" && this.#hotCredits.count > 0 && call.slot === this.#hotSlot ? "hot" : call.kind;
+    const kind = call.kind === "write" && this.#hotCredits.count > 0 && this.#listener.hasSlot(call, this.#hotSlot) ? "hot" : call.kind;
     const credits = kind === "hot" ? this.#hotCredits : this.#credits;
     if (credits.isExhausted(call.startTime) && (this.sent.size > 0 || call.startTime - this.#receiveTime <= CREDIT_LIFETIME_MS)) {
       this.#shedCounts[kind]++;
@@ -152,7 +152,6 @@ export class Connection {
   sendBatch(fields: Partial<kv.RequestBatch>, requests = new BinaryWriter(), now = performance.now()): void {
     const batch = kv.RequestBatch.create(fields);
     batch.sentAtMs = BigInt(Math.floor(now) + 1 + this.#clockOffsetMs);
-    batch.hasCredits = now < this.#listener.hasCreditsUntil;
     ({ read: batch.shedReadCount, write: batch.shedWriteCount, hot: batch.shedHotCount } = this.#shedCounts);
     [this.#shedCounts, this.isAwaiting] = [{ read: 0, write: 0, hot: 0 }, true];
     this.#socket.write(encodeFrame(kv.RequestBatch.encode(batch, requests).finish()));
@@ -192,9 +191,6 @@ export class Connection {
     this.#credits.adoptLimit(batch.creditCount, batch.pauseMs, this.#receiveTime);
     this.#hotCredits.adoptLimit(batch.hotCreditCount, batch.hotPauseMs, this.#receiveTime);
     this.#hotSlot = batch.hotSlot;
-    if (batch.creditCount > 0) {
-      this.#listener.hasCreditsUntil = this.#receiveTime + CREDIT_LIFETIME_MS;
-    }
     if (this.node.connection === this && batch.draining) {
       this.#socket.write(encodeFrame(new Uint8Array(), FINAL_FLAG));
       this.#detach([...this.queued.values()], "the node is stopping");

@@ -42,7 +42,6 @@ const ABORTED_FAILURE = createFailure(ErrorCode.TIMEOUT, "the caller has aborted
  */
 export class Router implements Listener {
   readonly closing = new AbortController();
-  hasCreditsUntil = 0;
   /** These feeds must get their position before an attempt for their prefix is sent. */
   readonly startingFeeds = new Map<object, Uint8Array>();
   readonly #hashBytes: (bytes: Uint8Array) => bigint;
@@ -71,6 +70,10 @@ export class Router implements Listener {
     setMaxListeners(0, this.closing.signal);
   }
 
+  hasSlot(call: Call, slot: number): boolean {
+    return call.request.operations.some((operation) => getSlot(operation.key, this.#hashBytes) === slot);
+  }
+
   /** Rejects only if request cannot be encoded or timeoutMs is invalid. */
   executeRequest(request: kv.Request, timeoutMs: number, signal: AbortSignal | undefined): Promise<kv.Response> {
     return new Promise((resolve) => {
@@ -78,7 +81,7 @@ export class Router implements Listener {
       const slot = getSlot(key, this.#hashBytes);
       const shard = this.#shards[Math.floor((slot * this.#shards.length) / SLOT_COUNT)];
       const abort = () => this.#failCall(call, ABORTED_FAILURE);
-      const call: Call = new Call(request, slot, shard, timeoutMs, (response) => {
+      const call: Call = new Call(request, shard, timeoutMs, (response) => {
         signal?.removeEventListener("abort", abort);
         resolve(response);
       });

@@ -2069,10 +2069,8 @@ type RequestBatch struct {
 	ShedWriteCount uint32 `protobuf:"varint,8,opt,name=shed_write_count,json=shedWriteCount,proto3" json:"shed_write_count,omitempty"`
 	ShedReadCount  uint32 `protobuf:"varint,9,opt,name=shed_read_count,json=shedReadCount,proto3" json:"shed_read_count,omitempty"`
 	ShedHotCount   uint32 `protobuf:"varint,10,opt,name=shed_hot_count,json=shedHotCount,proto3" json:"shed_hot_count,omitempty"`
-	// Optional: some node has set a credit_count for the sender within the last second. A node with a queue then sets one sooner.
-	HasCredits    bool `protobuf:"varint,11,opt,name=has_credits,json=hasCredits,proto3" json:"has_credits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RequestBatch) Reset() {
@@ -2161,13 +2159,6 @@ func (x *RequestBatch) GetShedHotCount() uint32 {
 	return 0
 }
 
-func (x *RequestBatch) GetHasCredits() bool {
-	if x != nil {
-		return x.HasCredits
-	}
-	return false
-}
-
 type ResponseBatch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
@@ -2184,7 +2175,7 @@ type ResponseBatch struct {
 	// request for the node instead of sending it, while it has this many unfinished ones, and for pause_ms after this batch.
 	CreditCount uint32 `protobuf:"varint,8,opt,name=credit_count,json=creditCount,proto3" json:"credit_count,omitempty"`
 	PauseMs     uint32 `protobuf:"varint,9,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
-	// If not 0, it and hot_pause_ms apply instead to the writes of hot_slot, which has most of the node's load.
+	// If not 0, it and hot_pause_ms apply instead to the writes with any key in hot_slot, for which most of the node's writes wait.
 	HotCreditCount uint32 `protobuf:"varint,10,opt,name=hot_credit_count,json=hotCreditCount,proto3" json:"hot_credit_count,omitempty"`
 	HotSlot        uint32 `protobuf:"varint,11,opt,name=hot_slot,json=hotSlot,proto3" json:"hot_slot,omitempty"`
 	HotPauseMs     uint32 `protobuf:"varint,12,opt,name=hot_pause_ms,json=hotPauseMs,proto3" json:"hot_pause_ms,omitempty"`
@@ -3494,7 +3485,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"Resolution\x12,\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x12.onelog.v1.OutcomeR\aoutcome\x12&\n" +
-	"\x05error\x18\x02 \x01(\v2\x10.onelog.v1.ErrorR\x05error\"\x95\x03\n" +
+	"\x05error\x18\x02 \x01(\v2\x10.onelog.v1.ErrorR\x05error\"\xfa\x02\n" +
 	"\fRequestBatch\x12.\n" +
 	"\brequests\x18\x01 \x03(\v2\x12.onelog.v1.RequestR\brequests\x12-\n" +
 	"\x12disable_forwarding\x18\x02 \x01(\bR\x11disableForwarding\x12\x1c\n" +
@@ -3506,9 +3497,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x10shed_write_count\x18\b \x01(\rR\x0eshedWriteCount\x12&\n" +
 	"\x0fshed_read_count\x18\t \x01(\rR\rshedReadCount\x12$\n" +
 	"\x0eshed_hot_count\x18\n" +
-	" \x01(\rR\fshedHotCount\x12\x1f\n" +
-	"\vhas_credits\x18\v \x01(\bR\n" +
-	"hasCredits\"\xa8\x03\n" +
+	" \x01(\rR\fshedHotCountJ\x04\b\v\x10\f\"\xa8\x03\n" +
 	"\rResponseBatch\x121\n" +
 	"\tresponses\x18\x01 \x03(\v2\x13.onelog.v1.ResponseR\tresponses\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x17\n" +

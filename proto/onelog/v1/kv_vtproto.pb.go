@@ -468,7 +468,6 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 	r.ShedWriteCount = m.ShedWriteCount
 	r.ShedReadCount = m.ShedReadCount
 	r.ShedHotCount = m.ShedHotCount
-	r.HasCredits = m.HasCredits
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -1558,9 +1557,6 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 		return false
 	}
 	if this.ShedHotCount != that.ShedHotCount {
-		return false
-	}
-	if this.HasCredits != that.HasCredits {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3409,16 +3405,6 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasCredits {
-		i--
-		if m.HasCredits {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x58
-	}
 	if m.ShedHotCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShedHotCount))
 		i--
@@ -5111,9 +5097,6 @@ func (m *RequestBatch) SizeVT() (n int) {
 	}
 	if m.ShedHotCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShedHotCount))
-	}
-	if m.HasCredits {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8985,26 +8968,6 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasCredits", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasCredits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15281,26 +15244,6 @@ func (m *RequestBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 11:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasCredits", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasCredits = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -41,9 +41,6 @@ class Node:
 
 
 class Listener(Protocol):
-    # This is the end of the latest credits from any node.
-    has_credits_until: float
-
     def handle_batch(self, connection: "Connection", batch: kv.ResponseBatch) -> None:
         """Takes the responses out of connection.sent."""
 
@@ -99,7 +96,7 @@ class Connection(asyncio.Protocol):
 
     def shed_call(self, call: Call, now: float) -> bool:
         """Reports whether a new call has no credit, and counts it. Otherwise it holds one until it ends or retries."""
-        kind = 1 if call.is_read else 2 if self._hot_credits.count and call.slot == self._hot_slot else 0
+        kind = 1 if call.is_read else 2 if self._hot_credits.count and call.has_slot(self._hot_slot) else 0
         credits = self._hot_credits if kind == 2 else self._credits
         if credits.is_exhausted(now) and (self.sent or now - self._receive_time <= _CREDIT_LIFETIME):
             self._shed_counts[kind] += 1
@@ -154,7 +151,6 @@ class Connection(asyncio.Protocol):
         assert self._transport
         now = now or time.monotonic()
         batch.sent_at_ms = int(now * 1000) + 1 + self._clock_offset_ms
-        batch.has_credits = now < self._listener.has_credits_until
         if any(self._shed_counts):
             batch.shed_write_count, batch.shed_read_count, batch.shed_hot_count = self._shed_counts
             self._shed_counts = [0, 0, 0]
@@ -190,8 +186,6 @@ class Connection(asyncio.Protocol):
         self._session_namespace = batch.session_namespace or self._session_namespace
         self._credits.adopt_limit(batch.credit_count, batch.pause_ms, self._receive_time)
         self._hot_credits.adopt_limit(batch.hot_credit_count, batch.hot_pause_ms, self._receive_time)
-        if batch.credit_count:
-            self._listener.has_credits_until = self._receive_time + _CREDIT_LIFETIME
         if self.node.connection is self and batch.draining:
             assert self._transport
             self._transport.write(HEADER.pack(FINAL_FLAG))

@@ -49,7 +49,6 @@ class Router:
 
     def __init__(self, routing: kv.Routing, endpoints: Sequence[str], tls: ssl.SSLContext | None) -> None:
         self.cluster_id, self.endpoints, self.tls = routing.cluster_id, endpoints, tls
-        self.has_credits_until = 0.0
         # These feeds must get their position before an attempt for their prefix is sent.
         self.starting_feeds: dict[object, bytes] = {}
         self.feed_closers: set[Callable[[], None]] = set()

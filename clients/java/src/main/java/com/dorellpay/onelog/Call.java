@@ -15,7 +15,6 @@ final class Call {
   /** It completes on a thread of the router, so no code of the user may depend on it directly. */
   final CompletableFuture<Kv.Response> response = new CompletableFuture<>();
   final Kv.Request.Builder request;
-  final int slot;
   final Shard shard;
   final int size;
   final int kind;
@@ -44,13 +43,16 @@ final class Call {
     }
     ByteString key = message.getOperationsCount() > 0 ? message.getOperations(0).getKey() : message.getScan().getPrefix();
     request = message.toBuilder();
-    slot = Shard.getSlot(key);
-    shard = shards.get((int) ((long) slot * shards.size() / Shard.SLOT_COUNT));
+    shard = shards.get((int) ((long) Shard.getSlot(key) * shards.size() / Shard.SLOT_COUNT));
     size = message.getSerializedSize();
     kind = isRead ? READ : WRITE;
     acceptsFollower = isRead && message.getConsistencyValue() + message.getScan().getConsistencyValue() != 0;
     hasKey = !isRead && message.hasIdempotency();
     deadline = startTime + timeoutMs;
+  }
+
+  boolean hasSlot(int slot) {
+    return request.getOperationsList().stream().anyMatch(operation -> Shard.getSlot(operation.getKey()) == slot);
   }
 
   /** Only the wall clock shows a suspension of the machine. */

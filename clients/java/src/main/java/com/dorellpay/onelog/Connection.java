@@ -67,7 +67,7 @@ final class Connection {
 
   /** Reports whether a new call has no credit, and counts it. Otherwise it takes one until it finishes or retries. */
   boolean shedCall(Call call) {
-    int kind = call.kind == Call.WRITE && hotCredits.count > 0 && call.slot == hotSlot ? HOT : call.kind;
+    int kind = call.kind == Call.WRITE && hotCredits.count > 0 && call.hasSlot(hotSlot) ? HOT : call.kind;
     Credits selected = kind == HOT ? hotCredits : credits;
     long now = Timing.getNow();
     if (selected.isExhausted(now) && (!sent.isEmpty() || now - receiveTime <= CREDIT_LIFETIME_MS)) {
@@ -207,7 +207,7 @@ final class Connection {
       size += call.size;
     }
     batch.setSentAtMs(now + clockOffsetMs).setShedReadCount(shedCounts[Call.READ]).setShedWriteCount(shedCounts[Call.WRITE]);
-    batch.setShedHotCount(shedCounts[HOT]).setHasCredits(now < router.hasCreditsUntil);
+    batch.setShedHotCount(shedCounts[HOT]);
     Arrays.fill(shedCounts, 0);
     ping = null;
     isAwaiting = true;
@@ -240,9 +240,6 @@ final class Connection {
     credits.adoptLimit(batch.getCreditCount(), batch.getPauseMs(), receiveTime);
     hotCredits.adoptLimit(batch.getHotCreditCount(), batch.getHotPauseMs(), receiveTime);
     hotSlot = batch.getHotSlot();
-    if (batch.getCreditCount() != 0) {
-      router.hasCreditsUntil = receiveTime + CREDIT_LIFETIME_MS;
-    }
     if (node.connection == this && batch.getDraining()) {
       isDraining = true;
       detach(List.copyOf(queued.values()), "the node is stopping");

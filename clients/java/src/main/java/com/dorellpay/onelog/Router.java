@@ -55,8 +55,6 @@ final class Router {
       createError(ErrorCode.ERROR_CODE_UNAVAILABLE, RefusalReason.REFUSAL_REASON_CLIENT_CLOSED, "the client is closed");
 
   final ReentrantLock lock = new ReentrantLock();
-  /** The end of the latest credits from any node. */
-  long hasCreditsUntil;
   final Discovery discovery;
   volatile boolean isClosed;
 
