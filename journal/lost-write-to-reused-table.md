@@ -54,7 +54,7 @@ small replay budget. That gain is given up. It was never measured at the default
 **What remains.** A device that loses the write to a new file shows whatever the file system has freed there, unless it has discarded that. That passes only if it is a table block with the same offset in
 its file and the same length. In a minute of the first script's load on ext4 without `discard`, none of 747 small tables was on the first block of an earlier one. Binding the checksums to the size would not exclude it either. `TestExpectedFailure_LostWriteOverAFreedTableIsDetected` shows the earlier record.
 
-A later attempt masked each table with a hash of its file name, below Pebble, which has no hook for a block's checksum. It detected that table, and is in commit PROTOTYPE. It was not kept:
+A later attempt masked each table with a hash of its file name, below Pebble, which has no hook for a block's checksum. It detected that table, and is in commit `9e92c7fa`. It was not kept:
 
 - A flushed table gets its name only at its ingestion, so the link becomes a copy. For 68 tables, the creations, writes and syncs rose from 68 to 136 each. The time was not measured.
 - The engine's tests of `inspect`, of salvage and of failing compactions failed with it, and their causes were not examined.
