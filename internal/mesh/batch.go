@@ -14,9 +14,9 @@ const (
 	frameCost = 50 * time.Microsecond
 	// maxUtilization bounds the pause per frame. Frames then take a ninth of a core, so a longer one would save little.
 	maxUtilization = 0.9
-	// maxPause is below TCP's delay of an acknowledgement, which therefore travels with the next batch.
-	maxPause = 20 * time.Millisecond
-	// A lazy message waits for lazyPauseCount pauses, and at least for minLazyDelay, unless neither node pauses.
+	// maxPause and maxDelay are below TCP's delay of an acknowledgement, which therefore travels with the next batch.
+	maxPause, maxDelay = 20 * time.Millisecond, 30 * time.Millisecond
+	// A message of UrgencyLazy waits for lazyPauseCount pauses, and at least for minLazyDelay.
 	lazyPauseCount = 2
 	minLazyDelay   = 3 * time.Millisecond
 	// A batch is full at fullMessageCount or fullSize. Its frame then costs little beside its messages.
@@ -30,22 +30,46 @@ const (
 	never time.Duration = math.MaxInt64
 )
 
+// Urgency tells who waits for a message.
+type Urgency uint8
+
+const (
+	// UrgencyNone only lets its recipient free memory.
+	UrgencyNone Urgency = iota
+	// UrgencyLazy has no client that waits for it, but frees locks.
+	UrgencyLazy
+	// UrgencyHigh is part of a client's latency.
+	UrgencyHigh
+)
+
+// getDelay returns how long a message waits for others, while the longer pause of its two nodes is pause.
+func (u Urgency) getDelay(pause time.Duration) time.Duration {
+	switch {
+	case u == UrgencyHigh || pause == 0:
+		return 0
+	case u == UrgencyLazy:
+		return min(max(minLazyDelay, lazyPauseCount*pause), maxDelay)
+	default:
+		return maxDelay
+	}
+}
+
 // Messages is a worker's output for one connection.
 type Messages struct {
 	Encoded []byte
 	Count   int
-	// IsUrgent is set if a client waits for one of them. The others are lazy.
-	IsUrgent bool
+	// Urgency is the highest of them.
+	Urgency Urgency
 }
 
 // batch is the messages of all workers for one connection.
 type batch struct {
 	connection *Connection
-	// frame is room for a header, and then messageCount messages, of which the first was queued at queueTime.
+	// frame is room for a header, and then messageCount messages.
 	frame        []byte
 	messageCount int
-	queueTime    time.Duration
-	isUrgent     bool
+	// readyTime is the earliest end of the delays of those messages.
+	readyTime time.Duration
 }
 
 var batchPool = sync.Pool{New: func() any { return &batch{frame: make([]byte, frameHeaderSize)} }}
@@ -58,12 +82,12 @@ var batchPool = sync.Pool{New: func() any { return &batch{frame: make([]byte, fr
 //
 // Invariants:
 //   - A worker that has queued a message calls SendDueBatches again within the timeout that this has returned.
-//   - An urgent message waits for at most maxPause, and a lazy one for at most lazyPauseCount times that.
+//   - A batch misses no round that starts maxDelay after its first message.
 //   - A batch that waits is not full.
 type pacer struct {
 	// All times are offsets from startTime.
 	startTime time.Time
-	// dueTime is at most the time.Duration at which the first batch is due. It is written under mutex.
+	// dueTime is the time.Duration at which the next round starts. It is written under mutex.
 	dueTime atomic.Int64
 
 	// mutex also guards Connection.batch and Connection.sendTime. It is never held across a system call.
@@ -76,33 +100,32 @@ type pacer struct {
 // Two batches that different goroutines send at the same time may arrive in either order.
 func (c *Connection) QueueMessages(messages *Messages) {
 	p := &c.mesh.pacer
+	now := time.Since(p.startTime)
 	p.mutex.Lock()
 	b := c.batch
 	if b == nil {
 		b = batchPool.Get().(*batch)
-		*b = batch{connection: c, frame: b.frame[:frameHeaderSize], queueTime: time.Since(p.startTime)}
+		*b = batch{connection: c, frame: b.frame[:frameHeaderSize], readyTime: never}
 		c.batch, p.batches = b, append(p.batches, b)
 	}
-	b.frame, b.messageCount, b.isUrgent = append(b.frame, messages.Encoded...), b.messageCount+messages.Count, b.isUrgent || messages.IsUrgent
+	b.frame, b.messageCount = append(b.frame, messages.Encoded...), b.messageCount+messages.Count
+	b.readyTime = min(b.readyTime, now+messages.Urgency.getDelay(max(p.pause, c.getPeerPause())))
 	if b.messageCount < fullMessageCount && len(b.frame) < fullSize {
 		p.dueTime.Store(min(p.dueTime.Load(), int64(p.getDueTime(b))))
 		p.mutex.Unlock()
 		return
 	}
 	index, pause := slices.Index(p.batches, b), p.getStatedPause(&c.mesh.config)
-	p.batches, c.batch, c.sendTime = slices.Delete(p.batches, index, index+1), nil, time.Since(p.startTime)
+	p.batches, c.batch, c.sendTime = slices.Delete(p.batches, index, index+1), nil, now
 	p.mutex.Unlock()
 	b.sendFrame(pause)
 }
 
 func (p *pacer) getDueTime(b *batch) time.Duration {
-	peerPause := time.Duration(b.connection.peerPause.Load())
-	dueTime := max(p.pauseEnd, b.connection.sendTime+peerPause)
-	if pause := max(p.pause, peerPause); pause > 0 && !b.isUrgent {
-		return max(dueTime, b.queueTime+max(minLazyDelay, lazyPauseCount*pause))
-	}
-	return dueTime
+	return max(p.pauseEnd, b.readyTime, b.connection.sendTime+b.connection.getPeerPause())
 }
+
+func (c *Connection) getPeerPause() time.Duration { return time.Duration(c.peerPause.Load()) }
 
 func (p *pacer) getStatedPause(config *Config) time.Duration {
 	if p.pause == 0 || !config.MayStatePause() {
@@ -132,10 +155,11 @@ func (m *Mesh) SendDueBatches() (timeout time.Duration) {
 	return max(dueTime-now, 0)
 }
 
-// takeRound appends the batches that are due to round, and begins the pause that follows them.
+// takeRound appends the batches that are due to round, and begins the pause that follows them. Due times are rounded to
+// the nearest round, or a recipient whose pause is slightly longer than this node's would get only every second one.
 func (p *pacer) takeRound(round []*batch, now time.Duration, utilization float64) []*batch {
 	p.batches = slices.DeleteFunc(p.batches, func(b *batch) bool {
-		if p.getDueTime(b) > now {
+		if p.getDueTime(b) > now+p.pause/2 {
 			return false
 		}
 		round, b.connection.batch, b.connection.sendTime = append(round, b), nil, now

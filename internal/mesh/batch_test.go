@@ -28,7 +28,7 @@ func (n *testNode) requireDelay(t *testing.T, delay time.Duration) {
 }
 
 func queueLazyMessage(c *Connection, body string) {
-	c.QueueMessages(&Messages{Encoded: []byte(body), Count: 1})
+	c.QueueMessages(&Messages{Encoded: []byte(body), Count: 1, Urgency: UrgencyLazy})
 }
 
 func runWithPair(t *testing.T, test func(t *testing.T, first, second *testNode, c *Connection)) {
@@ -67,7 +67,7 @@ func TestPacer_PauseGrowsWithTheRoundUpToItsMaximum(t *testing.T) {
 		runWithPair(t, func(t *testing.T, first, _ *testNode, c *Connection) {
 			first.utilization = 1
 			for index := range peerCount {
-				first.connect(t, newTestNode(t, 3+index)).QueueMessages(&Messages{Encoded: []byte("a"), Count: 1, IsUrgent: true})
+				first.connect(t, newTestNode(t, 3+index)).QueueMessages(&Messages{Encoded: []byte("a"), Count: 1, Urgency: UrgencyHigh})
 			}
 			first.SendDueBatches()
 			sendBody(c, "b")
@@ -87,6 +87,34 @@ func TestPacer_LazyMessageLeavesWithAnUrgentOneOrAfterItsDelay(t *testing.T) {
 		queueLazyMessage(c, "d")
 		first.requireDelay(t, minLazyDelay)
 		require.Equal(t, []string{"a", "bc", "d"}, second.takeBodies())
+	})
+}
+
+func TestPacer_MessageWithoutUrgencyWaitsForTheNextOneOrForMaxDelay(t *testing.T) {
+	runWithPair(t, func(t *testing.T, first, second *testNode, c *Connection) {
+		first.utilization = halfUtilization
+		sendBody(c, "a")
+		c.QueueMessages(&Messages{Encoded: []byte("b"), Count: 1})
+		first.requireDelay(t, maxDelay)
+		c.QueueMessages(&Messages{Encoded: []byte("c"), Count: 1})
+		time.Sleep(maxDelay / 2)
+		queueLazyMessage(c, "d")
+		first.requireDelay(t, minLazyDelay)
+		require.Equal(t, []string{"a", "b", "cd"}, second.takeBodies())
+	})
+}
+
+func TestPacer_RecipientWithASlightlyLongerPauseMissesNoRound(t *testing.T) {
+	runWithPair(t, func(t *testing.T, first, second *testNode, c *Connection) {
+		other := first.connect(t, newTestNode(t, 3))
+		first.utilization, second.utilization = 0.8, 0.82
+		sendBody(second.FindConnection(1), "busy")
+		time.Sleep(time.Second)
+		sendBody(c, "a")
+		sendBody(c, "b")
+		sendBody(other, "c")
+		first.requireDelay(t, 4*frameCost)
+		require.Equal(t, []string{"a", "b"}, second.takeBodies())
 	})
 }
 
@@ -129,6 +157,6 @@ func TestPacer_StatesNoPauseBeforeFormatVersion6(t *testing.T) {
 		first.utilization, first.isFormat5 = 1, true
 		sendBody(c, "a")
 		require.Equal(t, []string{"a"}, second.takeBodies())
-		require.Zero(t, second.FindConnection(1).peerPause.Load())
+		require.Zero(t, second.FindConnection(1).getPeerPause())
 	})
 }

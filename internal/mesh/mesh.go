@@ -12,6 +12,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/eventloop"
+	"github.com/dorellpay/onelog/internal/network"
 )
 
 const (
@@ -19,6 +20,8 @@ const (
 	handshakeTimeout = 3 * time.Second
 	// redialDelay separates the end of a dialed connection, or a failed dial, from the next dial of that node.
 	redialDelay = time.Second
+	// retransmissionTimeout ends a connection that loses its output while no call waits on it. TCP's backoff would outlast a partition.
+	retransmissionTimeout = 2 * time.Second
 )
 
 // Config configures a Mesh. The callbacks run on a loop, and must not block.
@@ -113,6 +116,7 @@ func (m *Mesh) attachConnection(c *Connection, socket net.Conn) (err error) {
 	m.attachedCount++
 	loop := m.config.Loops[m.attachedCount%len(m.config.Loops)]
 	m.mutex.Unlock()
+	network.LimitRetransmissions(socket, retransmissionTimeout)
 	if c.socket, err = loop.Attach(socket); err != nil {
 		return err
 	}

@@ -60,7 +60,7 @@ func (n *testNode) connect(t *testing.T, target *testNode) *Connection {
 }
 
 func sendBody(c *Connection, body string) {
-	c.QueueMessages(&Messages{Encoded: []byte(body), Count: 1, IsUrgent: true})
+	c.QueueMessages(&Messages{Encoded: []byte(body), Count: 1, Urgency: UrgencyHigh})
 	c.mesh.SendDueBatches()
 }
 

@@ -174,7 +174,7 @@ func (w *worker) closeChannel(channel *callChannel) {
 }
 
 // appendCall queues a request or a response, whose size header has.
-func (w *worker) appendCall(channel *callChannel, header *wire.CallHeader, message sizedMessage, isLazy bool) {
+func (w *worker) appendCall(channel *callChannel, header *wire.CallHeader, message sizedMessage, urgency mesh.Urgency) {
 	if channel.isClosed {
 		return
 	}
@@ -184,7 +184,7 @@ func (w *worker) appendCall(channel *callChannel, header *wire.CallHeader, messa
 	output := &channel.output
 	encoded := wire.AppendCallHeader(output.Encoded, header)
 	output.Encoded = slices.Grow(encoded, header.Size)[:len(encoded)+header.Size]
-	output.Count, output.IsUrgent = output.Count+1, output.IsUrgent || !isLazy
+	output.Count, output.Urgency = output.Count+1, max(output.Urgency, urgency)
 	// Marshaling into a buffer of the right size cannot fail.
 	_, _ = message.MarshalToSizedBufferVT(output.Encoded[len(encoded):])
 	if len(output.Encoded) > mesh.MaxMessagesSize-2*maxDirectCallSize {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"github.com/dorellpay/onelog/internal/mesh"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/txn"
 	"github.com/dorellpay/onelog/internal/wire"
@@ -38,8 +39,17 @@ type directTable struct {
 	response onelogv1.Response
 }
 
-// isLazyStep reports whether no client waits for a step.
-func isLazyStep(stepType onelogv1.Step_Type) bool { return stepType == request.Commit }
+// getUrgencies returns those of a step and of its response.
+func getUrgencies(stepType onelogv1.Step_Type) (step, response mesh.Urgency) {
+	switch stepType {
+	case request.Commit:
+		return mesh.UrgencyLazy, mesh.UrgencyNone
+	case request.Abort:
+		return mesh.UrgencyHigh, mesh.UrgencyNone
+	default:
+		return mesh.UrgencyHigh, mesh.UrgencyHigh
+	}
+}
 
 // sendDirectCall reports whether it has taken an admitted call, whose message has encodedSize.
 func (w *worker) sendDirectCall(pending *pendingCall, message *onelogv1.Request, encodedSize int) (isSent bool) {
@@ -60,9 +70,10 @@ func (w *worker) sendDirectCall(pending *pendingCall, message *onelogv1.Request,
 	direct, timeoutMs := &t.calls[index], request.ConvertTimeout(call.Timeout)
 	*direct = directCall{pendingCall: *pending, channel: channel, sequence: direct.sequence + 1, deadline: w.now + int64(timeoutMs)}
 	channel.pendingCount++
+	urgency, _ := getUrgencies(call.Step.Type)
 	w.appendCall(channel, &wire.CallHeader{
 		ID: direct.getID(index), Shard: pending.target, Class: uint8(call.Class), SourceShard: pending.source.GetShard(), TimeoutMs: timeoutMs, Size: encodedSize,
-	}, message, isLazyStep(call.Step.Type))
+	}, message, urgency)
 	return true
 }
 

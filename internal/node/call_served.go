@@ -104,7 +104,8 @@ func (c *servedCall) unmarshalRequest(encoded []byte) error {
 func (c *servedCall) Reply(response *onelogv1.Response) {
 	w := c.worker
 	c.response.Size = response.SizeVT()
-	w.appendCall(c.channel, &c.response, response, isLazyStep(c.step.Type))
+	_, urgency := getUrgencies(c.step.Type)
+	w.appendCall(c.channel, &c.response, response, urgency)
 	if clear(c.request.Operations); len(w.calls.spare) < maxSpareCallCount {
 		c.request.Operations, w.calls.spare = c.request.Operations[:0], append(w.calls.spare, c)
 	}
