@@ -198,11 +198,24 @@ func (r *reconciler) updatePlan(ctx context.Context) error {
 	if spreadCount := len(listSpreadShards(proposed.Topology)); spreadCount != len(listSpreadShards(stored.plan.Topology)) {
 		r.config.Logger.Info("rearranged leaders", "spread_shard_count", spreadCount, "saturation_rates", proposed.SaturationRates)
 	}
+	if movedCount := countPinnedMoves(stored.plan.Topology, proposed.Topology); movedCount > 0 {
+		r.config.Logger.Info("moved leaders by load", "shard_count", movedCount)
+	}
 	if len(proposed.Targets) > 0 && len(stored.plan.Targets) == 0 {
 		r.config.Logger.Info("planned moves", "shard_count", len(proposed.Targets))
 	}
 	r.planner.Update(proposed, nil, time.Now())
 	return nil
+}
+
+// countPinnedMoves returns the number of shards that get another preferred leader because of their load.
+func countPinnedMoves(previous, next *nodev1.Topology) (count int) {
+	for id, placed := range next.Shards {
+		if placed.IsLeaderPinned && placed.NodeIds[0] != previous.Shards[id].NodeIds[0] {
+			count++
+		}
+	}
+	return count
 }
 
 func (r *reconciler) startActions(ctx context.Context) {

@@ -225,11 +225,14 @@ func (g *Group) GetAppliedBytes() uint64 { return g.appliedBytes }
 // the same nodes and preferred node choose the same successor.
 func (g *Group) SetPreferredNode(nodeID uint32, isConcentrated bool) {
 	// The wait for stability is for a node that returns, not for one that is newly preferred.
-	if preferred := g.findMemberOnNode(nodeID); preferred != nil && g.leader != nil && nodeID != g.preferredNodeID && preferred.fitTicks >= 0 {
-		preferred.fitTicks = stableTicks
-		if g.isConcentrated && !isConcentrated {
-			// This node is saturated, so the transfers are not spaced either.
-			preferred.fitTicks += loadedSpacingTicks
+	for index := range g.members {
+		// In a new spread, any member may have to take the shard of a preferred node that cannot lead.
+		other := &g.members[index]
+		if isTarget := other.nodeID == nodeID || g.isConcentrated && !isConcentrated; isTarget && g.leader != nil && nodeID != g.preferredNodeID && other.fitTicks >= 0 {
+			if other.fitTicks = stableTicks; !isConcentrated {
+				// The controller relieves this node, so the transfers are not spaced either.
+				other.fitTicks += loadedSpacingTicks
+			}
 		}
 	}
 	g.preferredNodeID, g.isConcentrated = nodeID, isConcentrated

@@ -152,8 +152,8 @@ func (g *Group) hasLiveLearner() bool {
 }
 
 // tickPreferredMembers starts a transfer to the best member that should lead instead of this one,
-// once that is stable, and reports whether any such member is live. In a concentrated copyset those
-// are all members with a better priority, because the successor loses the election of a shard that it lags in.
+// once that is stable, and reports whether any such member is live. Those are all members with a better priority, so the
+// shards of a node that cannot lead gather on one successor in a concentrated copyset, and are divided in a spread one.
 func (g *Group) tickPreferredMembers(isThrottled bool) (isAnyLive bool) {
 	ownPriority := g.getPriority(g.id, g.nodeID)
 	bestPriority, spacingTicks := ownPriority, loadedSpacingTicks
@@ -163,7 +163,7 @@ func (g *Group) tickPreferredMembers(isThrottled bool) (isAnyLive bool) {
 	for index := range g.members {
 		other := &g.members[index]
 		priority := g.getPriority(other.id, other.nodeID)
-		if priority >= ownPriority || priority > 0 && !g.isConcentrated || other.link == nil || !other.isLive() {
+		if priority >= ownPriority || other.link == nil || !other.isLive() {
 			continue
 		}
 		isAnyLive = true

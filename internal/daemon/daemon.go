@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
+	"github.com/dorellpay/onelog/internal/admission"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/logreader"
 	"github.com/dorellpay/onelog/internal/network"
@@ -78,6 +79,7 @@ func Run(ctx context.Context, config Config) error {
 		api.SendCall(ctx, class, shard, message, done)
 	}
 	config.Node.FindLeader = func(class request.Class, shard uint32) uint32 { return api.FindLeader(class, shard) }
+	config.Node.GetAdmissionLoad = func() admission.Load { return api.GetAdmissionLoad() }
 	if config.WrapCallSender != nil {
 		config.Node.SendCall = config.WrapCallSender(config.Node.SendCall)
 	}

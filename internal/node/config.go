@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"google.golang.org/grpc"
 
+	"github.com/dorellpay/onelog/internal/admission"
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/network"
 	"github.com/dorellpay/onelog/internal/priority"
@@ -64,8 +65,10 @@ type Config struct {
 	GetLocation func() string
 	// GetCoreBusyTime, if not nil, returns the process's CPU time per core that it may use.
 	GetCoreBusyTime func() time.Duration
-	// GetMachineBusyTime, if not nil, returns Load.machine_busy_ns.
-	GetMachineBusyTime func() time.Duration
+	// GetMachineBusyTime, if not nil, returns Load.machine_busy_ns and machine_stolen_ns.
+	GetMachineBusyTime func() (busyTime, stolenTime time.Duration)
+	// MachineID is Load.machine_id.
+	MachineID uint64
 	// Dial connects to another node's client address.
 	Dial func(address string) (*grpc.ClientConn, error)
 
@@ -96,6 +99,8 @@ type Config struct {
 	SendCall CallSender
 	// FindLeader returns the node to which SendCall has last delivered a call of class for shard, or 0.
 	FindLeader func(class request.Class, shard uint32) (nodeID uint32)
+	// GetAdmissionLoad, if not nil, returns the requests that the node's server has not served.
+	GetAdmissionLoad func() admission.Load
 	// MustRouteCall, if not nil, keeps each call for which it returns true from being a direct one. Only fault tests set it.
 	MustRouteCall func() bool
 	// HoldFlush, if not nil, keeps a shard from flushing while it returns true.

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/consensus"
-	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/node/health"
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/transport"
@@ -72,15 +71,9 @@ func (w *worker) updateHealth(summary *tickSummary) {
 	w.health.KnowsLeader.Store(slices.ContainsFunc(w.replicas, func(hosted *hostedReplica) bool { return hosted.IsActive() && hosted.HasLeader() }))
 	w.updateMajority(summary.followsWithoutMajority)
 	w.missesVoter.Store(summary.missesVoter)
-	if w.store.health.CannotCallPeers() {
-		ledCount := uint32(0)
-		for _, hosted := range w.replicas {
-			if hosted.IsLeader() && hosted.GetShard() != keyspace.MetadataShard {
-				ledCount++
-			}
-		}
-		w.health.LedDataShardCount.Store(ledCount)
-	}
+	w.health.LedDataShardCount.Store(uint32(summary.ledDataShardCount))
+	w.health.LeadsMostShards.Store(2*summary.ledDataShardCount > len(w.replicas))
+	w.health.IsThrottled.Store(w.isLogThrottled() || w.flusher.total.exceedsPercent(w.flusher.totalLimit, throttledPercent))
 	if !w.store.health.IsNetworkUnstable() {
 		return
 	}

@@ -106,8 +106,10 @@ func (w *worker) GetSessionBudget() int {
 }
 
 func (w *worker) Reply(task *shard.Task, response *onelogv1.Response) {
-	if task.Trace != nil && w.store.node.metrics.observeTrace(task, response) {
-		w.health.ObserveQueueDelay(task.Trace.Durations[shard.StageQueue])
+	if task.Trace != nil {
+		if latency, isObserved := w.store.node.metrics.observeTrace(task, response); isObserved {
+			w.health.ObserveTrace(latency, task.Trace.Durations[shard.StageQueue])
+		}
 	}
 	if response.Error != nil {
 		w.store.node.CountRefusal(response.Error.Reason)

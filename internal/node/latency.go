@@ -88,16 +88,15 @@ func startTraces(tasks []shard.Task) {
 }
 
 // observeTrace ignores refusals, which would make an overloaded node look fast.
-func (m *metrics) observeTrace(task *shard.Task, response *onelogv1.Response) (isObserved bool) {
+func (m *metrics) observeTrace(task *shard.Task, response *onelogv1.Response) (total time.Duration, isObserved bool) {
 	if response.Error != nil || task.Shard == keyspace.MetadataShard {
-		return false
+		return 0, false
 	}
 	latency := &m.readLatency
 	if task.IsWrite() {
 		latency = &m.writeLatency
 	}
 	task.Trace.Finish()
-	var total time.Duration
 	for stage, duration := range task.Trace.Durations {
 		if task.Trace.Entered[stage] {
 			latency.stages[stage].Observe(duration.Seconds())
@@ -105,7 +104,7 @@ func (m *metrics) observeTrace(task *shard.Task, response *onelogv1.Response) (i
 		}
 	}
 	latency.total.Observe(total.Seconds())
-	return true
+	return total, true
 }
 
 // addLatencyCounters adds the buckets that are not empty.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/dorellpay/onelog/internal/request"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -18,6 +19,29 @@ func (n *Node) GetUtilization() float64 {
 		return s.health.GetUtilization()
 	}
 	return 0
+}
+
+// getLoad waits for no worker's loop.
+func (s *store) getLoad() *nodev1.Load {
+	load := s.health.GetLoad()
+	if load.MachineId = s.config.MachineID; s.config.GetMachineBusyTime != nil {
+		busyTime, stolenTime := s.config.GetMachineBusyTime()
+		load.MachineBusyNs, load.MachineStolenNs = uint64(busyTime), uint64(stolenTime)
+	}
+	for _, loop := range s.clientLoops {
+		load.ClientSocketCount += uint32(loop.GetSocketCount())
+	}
+	for _, w := range s.workers {
+		w.mutex.Lock()
+		load.WaitingCount += uint64(w.admitted[request.ClassClient].count)
+		w.mutex.Unlock()
+	}
+	if load.RefusedCount = s.node.metrics.refusals[request.ReasonThrottled].Load(); s.config.GetAdmissionLoad != nil {
+		// The server's waiting requests include those in sockets, but not those of stalled shards.
+		unserved := s.config.GetAdmissionLoad()
+		load.RefusedCount, load.WaitingCount = load.RefusedCount+unserved.RefusedCount, max(load.WaitingCount, uint64(unserved.WaitingCount))
+	}
+	return load
 }
 
 func (s metricSink) sendLoad(load *nodev1.Load) {

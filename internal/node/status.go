@@ -62,13 +62,7 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 	log, tables := s.log.GetStats(), s.engine.GetStats()
 	status.LogBytes, status.ReplayBytes, status.PinningShardIds = uint64(log.SizeBytes), uint64(log.ReplayBytes), log.PinningShards
 	status.RecoveryId, status.LargestShardBytes = s.recovery.recoveryID.Load(), s.recovery.largestShardBytes.Load()
-	status.TableBytes, status.Load, status.LogPosition = tables.TableBytes, s.health.GetLoad(), s.getLogPosition()
-	if s.config.GetMachineBusyTime != nil {
-		status.Load.MachineBusyNs = uint64(s.config.GetMachineBusyTime())
-	}
-	for _, loop := range s.clientLoops {
-		status.Load.ClientSocketCount += uint32(loop.GetSocketCount())
-	}
+	status.TableBytes, status.Load, status.LogPosition = tables.TableBytes, s.getLoad(), s.getLogPosition()
 	s.addClockStatus(status)
 	for _, w := range s.workers {
 		status.MemtableBytes += uint64(w.memtableBytes.Load())

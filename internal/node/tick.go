@@ -15,6 +15,8 @@ type tickSummary struct {
 	isBusy, isNotServing, isLagging, missesVoter, followsWithoutMajority bool
 	// retainingCount counts the replicas that retain entries for a follower.
 	retainingCount int
+	// ledDataShardCount omits the metadata group.
+	ledDataShardCount int
 	// dueShards must flush to free space.
 	dueShards []uint32
 }
@@ -68,6 +70,7 @@ func (w *worker) tickReplica(hosted *hostedReplica, isAudit bool, summary *tickS
 	summary.missesVoter = summary.missesVoter || missesVoter
 	summary.followsWithoutMajority = summary.followsWithoutMajority || isServing && missesVoter && hosted.HasLeader() && !hosted.HasLiveMajority()
 	summary.retainingCount += int(countIf(hosted.RetainsEntries()))
+	summary.ledDataShardCount += int(countIf(hosted.IsLeader() && hosted.GetShard() != keyspace.MetadataShard))
 	if w.updateSpace(hosted) {
 		summary.dueShards = append(summary.dueShards, hosted.GetShard())
 	}

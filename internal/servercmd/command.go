@@ -157,7 +157,7 @@ func (o *serverOptions) completeConfig() (err error) {
 		return err
 	}
 	config.Node.Network, config.Node.Clock = network.TCP{}, clock.System{}
-	config.Node.GetCoreBusyTime, config.Node.GetMachineBusyTime = getCoreBusyTime, getMachineBusyTime
+	config.Node.GetCoreBusyTime, config.Node.GetMachineBusyTime, config.Node.MachineID = getCoreBusyTime, getMachineBusyTime, getMachineID()
 	config.OpenFileLimit = getOpenFileLimit()
 	if config.Node.Marker, err = marker.Map(markerDirectory, config.Node.PeerListenAddress); err != nil {
 		config.Node.Logger.Warn("no marker in shared memory: after each start, replicas must compare their logs with other voters", "error", err)

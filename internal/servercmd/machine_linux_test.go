@@ -7,10 +7,11 @@ import (
 )
 
 func TestGetMachineBusyTime_RisesWhileTheProcessRuns(t *testing.T) {
-	startTime := getMachineBusyTime()
-	require.Positive(t, startTime)
-	for getMachineBusyTime() == startTime {
-		continue
+	startTime, stolenTime := getMachineBusyTime()
+	require.Greater(t, startTime, stolenTime)
+	busyTime := startTime
+	for busyTime == startTime {
+		busyTime, _ = getMachineBusyTime()
 	}
-	require.Greater(t, getMachineBusyTime(), startTime)
+	require.Greater(t, busyTime, startTime)
 }

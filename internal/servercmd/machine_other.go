@@ -4,4 +4,6 @@ package servercmd
 
 import "time"
 
-func getMachineBusyTime() time.Duration { return 0 }
+func getMachineBusyTime() (busyTime, stolenTime time.Duration) { return 0, 0 }
+
+func getMachineID() uint64 { return 0 }

@@ -2,53 +2,83 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// A node sheds leaderships above imbalanceFactor times the mean request rate of a copyset's nodes, plus
-// imbalanceMargin requests per second. It then sheds down to the mean, so that noise causes no further moves.
-const (
-	imbalanceFactor = 1.15
-	imbalanceMargin = 500
-)
+// FullUtilization is that of a node without a reserve.
+const FullUtilization = 0.95
 
-// BalanceLoad evens out the request rates of nodeIDs, which have replicas of all shardIDs, by changing the preferred
-// leaders of those shards. rates is indexed by shard ID. If it changes a leader, it pins them all and returns true.
-// It replaces the elements of shards, and does not modify them.
-func BalanceLoad(shards []*nodev1.Placement, shardIDs, nodeIDs []uint32, rates []float64) (hasChanged bool) {
-	// An idle shard has a weight too, so that the idle ones do not all go to one node.
-	getWeight := func(shardID uint32) float64 { return rates[shardID] + 1 }
-	loads, leaderIDs := make(map[uint32]float64), make([]uint32, len(shards))
-	for id := 1; id < len(shards); id++ {
-		leaderIDs[id] = shards[id].NodeIds[0]
-		loads[leaderIDs[id]] += getWeight(uint32(id))
+// LeaderNode is a node that can yield or gain leaders.
+type LeaderNode struct {
+	// Load and Capacity have the unit of LedShard.Weight.
+	Load, Capacity float64
+	// A leader moves only from a node with MustYield or to one with MustGain, and only to one with MayGain.
+	MustYield, MustGain, MayGain bool
+	// Only a node with IsOverloaded yields its last shard, whose requests show its latency, or takes another above FullUtilization.
+	IsOverloaded bool
+}
+
+func (n *LeaderNode) predictUtilization(addedLoad float64) float64 {
+	return (n.Load + addedLoad) / n.Capacity
+}
+
+// LedShard is a shard whose leader may move to another of NodeIDs.
+type LedShard struct {
+	ShardID, LeaderID uint32
+	NodeIDs           []uint32
+	Weight            float64
+}
+
+// DivideLeaders returns, by shard ID, the new leaders that bring the nodes' loads nearest to the proportions of their
+// capacities. It updates the loads.
+func DivideLeaders(nodes map[uint32]*LeaderNode, shards []LedShard) (leaderIDs map[uint32]uint32) {
+	shardsByLeader := make(map[uint32][]LedShard)
+	for _, shard := range slices.SortedStableFunc(slices.Values(shards), func(a, b LedShard) int { return cmp.Compare(b.Weight, a.Weight) }) {
+		if nodes[shard.LeaderID] != nil {
+			shardsByLeader[shard.LeaderID] = append(shardsByLeader[shard.LeaderID], shard)
+		}
 	}
-	var meanLoad float64
-	for _, id := range nodeIDs {
-		meanLoad += loads[id] / float64(len(nodeIDs))
-	}
-	sourceIDs := slices.DeleteFunc(slices.Clone(nodeIDs), func(id uint32) bool { return loads[id] <= imbalanceFactor*meanLoad+imbalanceMargin })
-	for _, id := range slices.SortedStableFunc(slices.Values(shardIDs), func(a, b uint32) int { return cmp.Compare(rates[b], rates[a]) }) {
-		sourceID, weight := leaderIDs[id], getWeight(id)
-		if !slices.Contains(sourceIDs, sourceID) || loads[sourceID] <= meanLoad {
+	leaderIDs = make(map[uint32]uint32)
+	// Each step tries the heaviest remaining shard of the busiest node.
+	for sourceIDs := slices.Sorted(maps.Keys(shardsByLeader)); len(sourceIDs) > 0; {
+		sourceID := slices.MaxFunc(sourceIDs, func(a, b uint32) int {
+			return cmp.Compare(nodes[a].predictUtilization(0), nodes[b].predictUtilization(0))
+		})
+		source, remaining := nodes[sourceID], shardsByLeader[sourceID]
+		index, targetID := 0, uint32(0)
+		for ; index < len(remaining) && (len(remaining) > 1 || source.IsOverloaded); index++ {
+			if targetID = findTarget(nodes, remaining[index]); targetID != 0 {
+				break
+			}
+		}
+		if targetID == 0 {
+			sourceIDs = slices.DeleteFunc(sourceIDs, func(id uint32) bool { return id == sourceID })
 			continue
 		}
-		// A move must gain half of the shard's weight, or a hot shard would only take the imbalance elsewhere.
-		targetID := slices.MinFunc(nodeIDs, func(a, b uint32) int { return cmp.Compare(loads[a], loads[b]) })
-		if loads[targetID]+weight+weight/2 <= loads[sourceID] {
-			loads[sourceID], loads[targetID] = loads[sourceID]-weight, loads[targetID]+weight
-			leaderIDs[id], hasChanged = targetID, true
+		shard := remaining[index]
+		source.Load, nodes[targetID].Load = source.Load-shard.Weight, nodes[targetID].Load+shard.Weight
+		leaderIDs[shard.ShardID], shardsByLeader[sourceID] = targetID, slices.Delete(remaining, index, index+1)
+	}
+	return leaderIDs
+}
+
+// findTarget returns the node that would be the least busy with a shard, or 0 if the move would gain less than half
+// of the shard's weight. A hot shard would only take the imbalance elsewhere.
+func findTarget(nodes map[uint32]*LeaderNode, shard LedShard) (targetID uint32) {
+	source := nodes[shard.LeaderID]
+	limit := source.predictUtilization(-shard.Weight / 2)
+	if !source.IsOverloaded {
+		limit = min(limit, FullUtilization)
+	}
+	for _, id := range shard.NodeIDs {
+		if target := nodes[id]; target != nil && target.MayGain && (source.MustYield || target.MustGain) && target.predictUtilization(shard.Weight) < limit {
+			targetID, limit = id, target.predictUtilization(shard.Weight)
 		}
 	}
-	if !hasChanged {
-		return false
-	}
-	for _, id := range shardIDs {
-		shards[id] = ReplaceLeader(shards[id], leaderIDs[id], true)
-	}
-	return true
+	return targetID
 }
 
 // ReplaceLeader returns a copy of a placement that prefers another of its nodes.

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"testing"
@@ -21,7 +22,23 @@ func newSkewedCopyset(t *testing.T, hotRates ...float64) (topology *nodev1.Topol
 			rates[id], hotRates = hotRates[0], hotRates[1:]
 		}
 	}
-	return topology, rates, func() bool { return BalanceLoad(topology.Shards, copyset.ShardIDs, copyset.NodeIDs, rates) }
+	return topology, rates, func() bool {
+		nodes := map[uint32]*LeaderNode{}
+		for _, id := range copyset.NodeIDs {
+			nodes[id] = &LeaderNode{Capacity: 1, MustYield: true, MayGain: true, IsOverloaded: true}
+		}
+		var shards []LedShard
+		for _, id := range copyset.ShardIDs {
+			nodeIDs := topology.Shards[id].NodeIds
+			nodes[nodeIDs[0]].Load += rates[id]
+			shards = append(shards, LedShard{ShardID: id, LeaderID: nodeIDs[0], NodeIDs: nodeIDs, Weight: rates[id]})
+		}
+		leaderIDs := DivideLeaders(nodes, shards)
+		for _, shard := range shards {
+			topology.Shards[shard.ShardID] = ReplaceLeader(topology.Shards[shard.ShardID], cmp.Or(leaderIDs[shard.ShardID], shard.LeaderID), true)
+		}
+		return len(leaderIDs) > 0
+	}
 }
 
 func getHighestLoad(topology *nodev1.Topology, rates []float64) float64 {
@@ -32,12 +49,12 @@ func getHighestLoad(topology *nodev1.Topology, rates []float64) float64 {
 	return slices.Max(slices.Collect(maps.Values(loads)))
 }
 
-func TestBalanceLoad_LowersTheHighestLoadAndConverges(t *testing.T) {
+func TestDivideLeaders_LowersTheHighestLoadAndConverges(t *testing.T) {
 	for name, test := range map[string]struct {
 		hotRates     []float64
 		expectedLoad float64
 	}{
-		"within the tolerance":       {[]float64{400}, 2300},
+		"less than one shard":        {[]float64{140}, 2040},
 		"one warm shard":             {[]float64{2100}, 2400},
 		"one hot shard stays alone":  {[]float64{50_000}, 50_000},
 		"two hot shards on one node": {[]float64{50_000, 50_000}, 50_000},

@@ -11,14 +11,16 @@ import (
 const (
 	// Swaps begin above swapStartFactor and end at swapEndFactor, so that noise causes no further ones.
 	swapStartFactor, swapEndFactor = 1.1, 1.03
+	// imbalanceMargin is added to the first, in requests per second.
+	imbalanceMargin = 500
 	// minSwapGain is the lowest difference of two shards' rates that is worth copying both.
 	minSwapGain = 0.005
 )
 
-// PlanSwaps returns, by shard ID, the targets of at most maxSwapCount swaps. Each exchanges a hot shard of a spread copyset
-// for the coldest shard of another one, so every node keeps its replica count, and Rebalance reverses nothing.
-// Only the shards of copysets take part. rates has the request rates by shard ID.
-func PlanSwaps(shards []*nodev1.Placement, copysets []Copyset, rates []float64, maxSwapCount int) map[uint32]*nodev1.Placement {
+// PlanSwaps returns, by shard ID, the targets of at most maxSwapCount swaps. Each exchanges a hot shard of one of overloaded
+// for the coldest shard of one of unloaded, so every node keeps its replica count, and Rebalance reverses nothing.
+// rates has the request rates by shard ID.
+func PlanSwaps(shards []*nodev1.Placement, overloaded, unloaded []Copyset, rates []float64, maxSwapCount int) map[uint32]*nodev1.Placement {
 	nodeRates := make(map[uint32]float64)
 	addRate := func(nodeIDs []uint32, rate float64) {
 		for _, id := range nodeIDs {
@@ -37,6 +39,7 @@ func PlanSwaps(shards []*nodev1.Placement, copysets []Copyset, rates []float64, 
 	}
 	compareLoads := func(a, b Copyset) int { return cmp.Compare(getLoad(a), getLoad(b)) }
 	var meanLoad float64
+	copysets := slices.Concat(overloaded, unloaded)
 	for _, copyset := range copysets {
 		meanLoad += getLoad(copyset) / float64(len(copysets))
 	}
@@ -63,13 +66,13 @@ func PlanSwaps(shards []*nodev1.Placement, copysets []Copyset, rates []float64, 
 		}
 		return false
 	}
-	sources := slices.DeleteFunc(slices.Clone(copysets), func(copyset Copyset) bool {
+	sources := slices.DeleteFunc(slices.Clone(overloaded), func(copyset Copyset) bool {
 		return copyset.IsConcentrated || getLoad(copyset) <= swapStartFactor*meanLoad+imbalanceMargin
 	})
-	for len(sources) > 0 && len(targets) < 2*maxSwapCount {
+	for len(sources) > 0 && len(unloaded) > 0 && len(targets) < 2*maxSwapCount {
 		slices.SortStableFunc(sources, compareLoads)
 		hottest := sources[len(sources)-1]
-		if getLoad(hottest) <= swapEndFactor*meanLoad || !swapShard(hottest, slices.MinFunc(copysets, compareLoads)) {
+		if getLoad(hottest) <= swapEndFactor*meanLoad || !swapShard(hottest, slices.MinFunc(unloaded, compareLoads)) {
 			sources = sources[:len(sources)-1]
 		}
 	}

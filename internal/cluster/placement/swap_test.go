@@ -41,7 +41,7 @@ func measureImbalance(topology *nodev1.Topology, rates []float64) float64 {
 }
 
 func applySwaps(topology *nodev1.Topology, rates []float64) (moveCount int) {
-	targets := PlanSwaps(topology.Shards, ListCopysets(topology), rates, maxSwapCount)
+	targets := PlanSwaps(topology.Shards, ListCopysets(topology), ListCopysets(topology), rates, maxSwapCount)
 	for id, target := range targets {
 		topology.Shards[id] = target
 	}

@@ -1,60 +1,51 @@
 package planner
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/cluster/placement"
 )
 
-// The policy that concentrates and spreads a copyset's leaders (journal/leader-placement.md).
+// The policy that concentrates and spreads a copyset's leaders (journal/leaders-by-capacity.md).
 const (
-	// LoadPollInterval separates the rounds while a node is above watchedUtilization.
-	LoadPollInterval   = time.Second
-	watchedUtilization = 0.2
-	// minSampleTime allows for the jitter of one such round.
-	minSampleTime = LoadPollInterval * 9 / 10
-	// peakRateHalfLife is how long a request rate that a node has served shows its capacity.
-	peakRateHalfLife = time.Minute
+	// A leader on a machine of its own is relieved once it is saturated, or has had no reserve in minExhaustedSampleCount samples.
+	minExhaustedSampleCount = 2
+	// Two such leaders within surgeTime show a surge. A closed loop would saturate the others one after another.
+	surgeTime = 10 * time.Second
 
-	// A copyset is spread as soon as its leader reports saturation, unless the machines of all its other nodes are
-	// above fullMachineUtilization. Spread leaders need more CPU in total, so those would only get slower.
-	fullMachineUtilization = 0.8
-	// A machine is shared if other processes use more than minForeignUtilization of it. Those may be the leader and its
-	// clients. Spreading multiplies the connections, so from minCostlySocketCount on, that machine must have room for
-	// spreadCostFactor times its load (journal/cpu-per-request.md).
-	minForeignUtilization = 0.25
-	minCostlySocketCount  = 100
-	spreadCostFactor      = 1.45
-	// A copyset is bound by its calls if they exceed minCallShare of its requests, and the machine of each of its nodes is shared.
-	minCallShare = 0.25
-	// It is concentrated once its utilizations have added up
-	// to less than fittingUtilization, or its request rate has been below fittingShare of one leader's capacity,
-	// for minConcentrationDelay. The delay doubles with each concentration that lasts less than the maximum.
-	fittingUtilization    = 0.6
-	fittingShare          = 0.8
-	minConcentrationDelay = 2 * time.Second
-	maxConcentrationDelay = 512 * minConcentrationDelay
+	// Spread leaders need more CPU in total: spreadCostFactor times as much with minCostlySocketCount connections
+	// (journal/cpu-per-request.md), or if calls exceed minCallShare of the requests (journal/direct-calls.md).
+	spreadCostFactor     = 1.45
+	minCostlySocketCount = 100
+	minCallShare         = 0.25
+	// A shared machine's room for that is judged after costlySampleCount samples of saturation. The first ones may
+	// include the idle time before the load, and the isolation of a hot shard may end it.
+	costlySampleCount = 4
+
+	// A load fits one node if it needs less than fittingUtilization of it, or has less than fittingShare of the rate that saturated it.
+	fittingUtilization = 0.6
+	fittingShare       = 0.7
 	// A lower rate proves nothing while a node is above busyUtilization, because the requests may have become more expensive.
 	busyUtilization = 0.85
 	// One cache holds less than those of all nodes, so their table reads fit one node only below fittingReaderUtilization in sum.
 	fittingReaderUtilization = 0.1
+
+	// The load must have fitted for maxConcentrationDelay, so a pause between two peaks changes nothing. Nodes that share
+	// cores take the CPU for spread leaders from each other. They start at minConcentrationDelay, which doubles with each reversal.
+	minConcentrationDelay = 2 * time.Second
+	maxConcentrationDelay = 512 * minConcentrationDelay
 )
 
 type copysetState struct {
 	placement.Copyset
-	// concentratedAt is when this planner last saw the copyset become concentrated, or zero.
-	concentratedAt time.Time
+	// concentratedAt and spreadAt are when this planner last saw the copyset get that arrangement, or zero.
+	concentratedAt, spreadAt time.Time
 	// fitsSince is zero unless the copyset is spread and its load fits one node.
 	fitsSince          time.Time
 	concentrationDelay time.Duration
-	// balancedAt is when this planner last changed leaders by request rate.
-	balancedAt time.Time
-}
-
-func (s *copysetState) isConcentrationDue(now time.Time) bool {
-	return !s.fitsSince.IsZero() && now.Sub(s.fitsSince) >= s.concentrationDelay
+	// isolatedAt is when this planner last began or ended the isolation of a hot shard.
+	isolatedAt time.Time
 }
 
 // updateCopysets takes the copysets from a new plan, and keeps the history of those that remain.
@@ -73,26 +64,64 @@ func (p *Planner) updateCopysets(now time.Time) {
 		case copyset.IsConcentrated:
 			state.concentratedAt = now
 		case !state.concentratedAt.IsZero() && now.Sub(state.concentratedAt) < maxConcentrationDelay:
-			state.concentrationDelay = min(2*state.concentrationDelay, maxConcentrationDelay)
+			state.spreadAt, state.concentrationDelay = now, min(2*state.concentrationDelay, maxConcentrationDelay)
 		default:
-			state.concentrationDelay = minConcentrationDelay
+			state.spreadAt, state.concentrationDelay = now, minConcentrationDelay
+		}
+		if found && copyset.IsConcentrated != state.IsConcentrated {
+			p.restartShares(copyset.NodeIDs)
 		}
 		state.Copyset = copyset
 		p.copysets = append(p.copysets, state)
 	}
+	p.updatePeers()
 }
 
-// trackFittingCopysets trusts no load while any node is saturated. Callers that wait for it send less to all others.
+// copysetLoad combines the loads of a copyset's serving nodes.
+type copysetLoad struct {
+	nodes                 []*nodeLoad
+	requestRate, callRate float64
+	// sharesCores is set if all of them are known to run on the same cores.
+	sharesCores bool
+}
+
+func (p *Planner) sumLoads(nodeIDs []uint32) copysetLoad {
+	total := copysetLoad{sharesCores: true}
+	for _, id := range nodeIDs {
+		if node := p.nodes[id]; node.isServing() {
+			total.nodes = append(total.nodes, &node.load)
+			total.requestRate, total.callRate = total.requestRate+node.load.requestRate, total.callRate+node.load.callRate
+			machineID := node.load.counters.GetMachineId()
+			total.sharesCores = total.sharesCores && machineID != 0 && machineID == total.nodes[0].counters.GetMachineId()
+		}
+	}
+	return total
+}
+
+func (l *copysetLoad) hasManyCalls() bool { return l.callRate > minCallShare*l.requestRate }
+
+// predictUtilization returns the highest utilization of a resource that one of the nodes would have as the only leader.
+// The leaders' work includes their connections and packets, and is assumed to gain nothing from larger batches.
+func (l *copysetLoad) predictUtilization(getOwn, getTotal func(*nodeLoad) float64) (highest float64) {
+	var ownSum float64
+	for _, node := range l.nodes {
+		ownSum += getOwn(node)
+	}
+	for _, node := range l.nodes {
+		highest = max(highest, getTotal(node)+(ownSum-getOwn(node))/(1+followerCost))
+	}
+	return highest
+}
+
+// trackFittingCopysets trusts no load while any node is overloaded or any shard
+// has no leader. Callers that wait for those send less to all others.
 func (p *Planner) trackFittingCopysets(now time.Time) {
-	isAnySaturated := false
+	isLoadWithheld := slices.ContainsFunc(p.shards, func(shard shardState) bool { return shard.leaderID == 0 })
 	for _, node := range p.nodes {
-		isAnySaturated = isAnySaturated || node.isServing() && node.load.isSaturated()
+		isLoadWithheld = isLoadWithheld || node.isServing() && node.load.isOverloaded()
 	}
 	for index := range p.copysets {
-		state := &p.copysets[index]
-		isBusy := slices.ContainsFunc(state.NodeIDs, func(id uint32) bool { return p.nodes[id].isServing() && p.nodes[id].load.utilization > busyUtilization })
-		if state.IsConcentrated || (isAnySaturated || isBusy || !p.fitsOneNode(state.NodeIDs)) &&
-			!p.isBoundByCalls(state.NodeIDs, (*nodeLoad).isMachineShared) {
+		if state := &p.copysets[index]; state.IsConcentrated || !p.fitsOneNode(state.NodeIDs, isLoadWithheld) {
 			state.fitsSince = time.Time{}
 		} else if state.fitsSince.IsZero() {
 			state.fitsSince = now
@@ -100,91 +129,97 @@ func (p *Planner) trackFittingCopysets(now time.Time) {
 	}
 }
 
-// isBoundByCalls reports whether a copyset serves many calls, on machines that it shares. Calls are batched per pair of
-// leaders, so five times the leaders cost such a host more CPU than it has, and every further node then saturates.
-func (p *Planner) isBoundByCalls(nodeIDs []uint32, isShared func(*nodeLoad) bool) bool {
-	var callRate, requestRate float64
+// fitsOneNode reports whether the measurements of a spread copyset predict that any of its nodes could lead for all.
+func (p *Planner) fitsOneNode(nodeIDs []uint32, isLoadWithheld bool) bool {
+	load := p.sumLoads(nodeIDs)
+	if len(load.nodes) == 0 || slices.ContainsFunc(load.nodes, func(node *nodeLoad) bool { return !node.hasSample }) {
+		return false
+	}
+	var capacity, readerUtilization float64
 	for _, id := range nodeIDs {
-		if node := p.nodes[id]; node.isServing() {
-			if !isShared(&node.load) {
-				return false
-			}
-			callRate, requestRate = callRate+node.load.callRate, requestRate+node.load.requestRate
+		if rate := float64(p.plan.SaturationRates[id]); rate > 0 && (capacity == 0 || rate < capacity) {
+			capacity = rate
 		}
 	}
-	return callRate > minCallShare*requestRate
+	if load.sharesCores && load.hasManyCalls() && load.nodes[0].machineUtilization > fullMachineUtilization && load.requestRate < capacity {
+		// The messages between all pairs of leaders fill the machine, so the nodes serve less than one leader has.
+		return true
+	}
+	for _, node := range load.nodes {
+		isLoadWithheld, readerUtilization = isLoadWithheld || node.utilization > busyUtilization, readerUtilization+node.readerUtilization
+	}
+	getUtilization := func(node *nodeLoad) float64 { return node.utilization }
+	fitsWorkers := load.requestRate < fittingShare*capacity || load.predictUtilization(getUtilization, getUtilization) < fittingUtilization
+	// The rate that saturated a leader may have come from fewer connections, so it says nothing about the cores.
+	fitsCores := load.sharesCores || load.predictUtilization(func(node *nodeLoad) float64 { return node.coreUtilization },
+		func(node *nodeLoad) float64 { return max(node.machineUtilization, node.coreUtilization) }) < fittingUtilization
+	return !isLoadWithheld && fitsWorkers && fitsCores && readerUtilization < fittingReaderUtilization
 }
 
-// fitsOneNode reports whether one of the nodes could lead for all.
-//
-// The sum of their utilizations overestimates that work, because it counts replication and the
-// overhead of small batches on every node. So a request rate below fittingShare of the one that saturated a leader also fits.
-// That rate is obsolete once the nodes serve more per unit of utilization, because the requests have become cheaper.
-// Without a rate, as after an upgrade or a saturation by table reads, only the readers can show that one leader is too few.
-func (p *Planner) fitsOneNode(nodeIDs []uint32) bool {
-	var utilization, readerUtilization, requestRate float64
-	var saturationRates []uint64
-	for _, id := range nodeIDs {
-		node := p.nodes[id]
-		if node.isServing() {
-			if !node.load.hasSample || node.load.isSaturated() {
-				return false
-			}
-			utilization, requestRate = utilization+node.load.utilization, requestRate+node.load.requestRate
-			readerUtilization += node.load.readerUtilization
-		}
-		if rate, found := p.plan.SaturationRates[id]; found {
-			saturationRates = append(saturationRates, rate)
-		}
-	}
-	if len(saturationRates) == 0 || readerUtilization >= fittingReaderUtilization {
-		return readerUtilization < fittingReaderUtilization
-	}
-	capacity := float64(slices.Min(saturationRates))
-	return utilization < fittingUtilization || requestRate < fittingShare*capacity || requestRate > utilization*capacity
+func (p *Planner) isConcentrationDue(state *copysetState, now time.Time) bool {
+	fittingTime := now.Sub(state.fitsSince)
+	return !state.fitsSince.IsZero() && (fittingTime >= maxConcentrationDelay || fittingTime >= state.concentrationDelay && p.sumLoads(state.NodeIDs).sharesCores)
 }
 
 // proposeArrangements returns the copysets whose IsConcentrated should change, with
 // the new value, and the plan's saturation rates after that change.
 func (p *Planner) proposeArrangements(now time.Time) (changed []placement.Copyset, saturationRates map[uint32]uint64) {
-	saturationRates = make(map[uint32]uint64)
-	newRates := make(map[uint32]uint64)
-	for _, state := range p.copysets {
-		next := state.Copyset
-		next.IsConcentrated = state.IsConcentrated || state.isConcentrationDue(now)
-		for _, id := range state.NodeIDs {
-			if node := p.nodes[id]; state.IsConcentrated && node.isServing() && node.load.isSaturated() &&
-				p.leadsAnyShard(id, state.ShardIDs) && p.hasSpareMachine(state.NodeIDs, id) && !p.isBoundByCalls(state.NodeIDs, (*nodeLoad).mayShareMachine) {
-				if next.IsConcentrated = false; !node.load.counters.IsReadBound {
-					newRates[id] = node.load.getCapacity()
-				}
-			}
+	spreadCount := 0
+	for index := range p.copysets {
+		if state := &p.copysets[index]; now.Sub(state.spreadAt) < surgeTime || p.findExhaustedLeader(state, false) != 0 {
+			spreadCount++
 		}
-		if next.IsConcentrated != state.IsConcentrated {
+	}
+	saturationRates = make(map[uint32]uint64)
+	for index := range p.copysets {
+		state := &p.copysets[index]
+		next, leaderID := state.Copyset, p.findExhaustedLeader(state, spreadCount >= 2)
+		if next.IsConcentrated = state.IsConcentrated && leaderID == 0 || p.isConcentrationDue(state, now); next.IsConcentrated != state.IsConcentrated {
 			changed = append(changed, next)
 		}
 		for _, id := range state.NodeIDs {
-			if rate, found := p.plan.SaturationRates[id]; found && !next.IsConcentrated {
+			if id == leaderID {
+				saturationRates[id] = p.nodes[id].load.getCapacity()
+			} else if rate, found := p.plan.SaturationRates[id]; found && !next.IsConcentrated && saturationRates[id] == 0 {
 				saturationRates[id] = rate
 			}
 		}
 	}
-	maps.Copy(saturationRates, newRates)
 	return changed, saturationRates
 }
 
-// hasSpareMachine reports whether one of the nodes besides the leader could take more work, or whether there is none to burden.
-func (p *Planner) hasSpareMachine(nodeIDs []uint32, leaderID uint32) bool {
-	clientSocketCount := p.nodes[leaderID].load.counters.GetClientSocketCount()
-	return len(nodeIDs) == 1 || slices.ContainsFunc(nodeIDs, func(id uint32) bool {
-		node := p.nodes[id]
-		return id != leaderID && node.isServing() && node.load.hasSample && node.load.hasSpareCPU(clientSocketCount)
-	})
+// findExhaustedLeader returns the node for whose sake a concentrated copyset should be spread, or 0.
+func (p *Planner) findExhaustedLeader(state *copysetState, isSurge bool) uint32 {
+	if !state.IsConcentrated {
+		return 0
+	}
+	load := p.sumLoads(state.NodeIDs)
+	for _, id := range state.NodeIDs {
+		if node := p.nodes[id]; node.isServing() && load.needsSpreading(&node.load, isSurge) && p.leadsAnyShard(id, state.ShardIDs) {
+			return id
+		}
+	}
+	return 0
 }
 
-// leadsAnyShard includes the preferred leader, because the latest poll with replicas may predate a transfer.
+// needsSpreading reports whether leader lacks capacity that another of the nodes has, or whether there is none to burden.
+func (l *copysetLoad) needsSpreading(leader *nodeLoad, isSurge bool) bool {
+	isExhausted, costFactor := leader.isSaturated(), 1.0
+	if !l.sharesCores {
+		isExhausted = isExhausted || leader.exhaustedSampleCount >= minExhaustedSampleCount ||
+			isSurge && max(leader.utilization, leader.machineUtilization) > fittingUtilization
+	} else if l.hasManyCalls() || leader.counters.GetClientSocketCount() >= minCostlySocketCount {
+		isExhausted, costFactor = leader.saturatedSampleCount >= costlySampleCount, spreadCostFactor
+	}
+	return isExhausted && (len(l.nodes) == 1 || slices.ContainsFunc(l.nodes, func(other *nodeLoad) bool {
+		return other != leader && other.hasSample && costFactor*other.machineUtilization <= fullMachineUtilization
+	}))
+}
+
+// leadsAnyShard omits an isolated shard. It includes the preferred leader, because the latest poll with replicas may predate a transfer.
 func (p *Planner) leadsAnyShard(nodeID uint32, shardIDs []uint32) bool {
 	return slices.ContainsFunc(shardIDs, func(id uint32) bool {
-		return p.shards[id].leaderID == nodeID || p.plan.Topology.Shards[id].NodeIds[0] == nodeID
+		placed := p.plan.Topology.Shards[id]
+		return !placed.IsLeaderPinned && (p.shards[id].leaderID == nodeID || placed.NodeIds[0] == nodeID)
 	})
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,11 +10,12 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// modelLoad is the load of a node that leads a data shard. Other nodes are idle.
+// modelLoad is the load of a node that leads a data shard. Other nodes are idle, and all share one machine.
 type modelLoad struct {
-	worker, readers, cores float64
-	requestRate, callRate  uint64
-	isSaturated            bool
+	worker, readers, cores    float64
+	requestRate, callRate     uint64
+	refusedRate, waitingCount uint64
+	isSaturated               bool
 }
 
 var saturatingLoad = modelLoad{worker: 0.9, requestRate: 100_000, isSaturated: true}
@@ -53,16 +55,28 @@ func (m *model) runUnderLoad(planner *Planner, duration time.Duration, getLoad f
 			if node.load.SaturationRate = 0; load.isSaturated {
 				node.load.SaturationRate = load.requestRate
 			}
-			node.load.IsReadBound = load.isSaturated && load.readers > 0.75
+			node.load.RefusedCount += load.refusedRate
+			node.load.WaitingCount, node.load.MachineId = load.waitingCount, 1
 		}
 		m.runRound(planner, 1)
-		for id := range m.shards {
-			shard, preferredID := &m.shards[id], m.plan.Topology.Shards[id].NodeIds[0]
-			if shard.leaderID != preferredID && m.nodes[preferredID].slowReason == "" && m.findLiveReplica(uint32(id), FindMember(shard.membership, preferredID)) != nil {
-				shard.leaderID, shard.term = preferredID, shard.term+1
-			}
+		m.transferLeaders()
+	}
+}
+
+// transferLeaders gives each shard to its preferred node, or to a successor while that is slow. It returns the number of transfers.
+func (m *model) transferLeaders() (transferCount int) {
+	for id := range m.shards {
+		shard, nodeIDs := &m.shards[id], m.plan.Topology.Shards[id].NodeIds
+		targetID := nodeIDs[0]
+		if m.nodes[targetID].slowReason != "" {
+			targetID = nodeIDs[1+id%(len(nodeIDs)-1)]
+		}
+		if shard.leaderID != targetID && m.nodes[targetID].slowReason == "" && m.findLiveReplica(uint32(id), FindMember(shard.membership, targetID)) != nil {
+			shard.leaderID, shard.term = targetID, shard.term+1
+			transferCount++
 		}
 	}
+	return transferCount
 }
 
 func applyToAll(load modelLoad) func(uint32) modelLoad { return func(uint32) modelLoad { return load } }
@@ -105,9 +119,9 @@ func TestPlanner_SpreadsOnlyTheCopysetOfASaturatedLeader(t *testing.T) {
 func TestPlanner_ConcentratesNoCopysetWhileAnotherIsSaturated(t *testing.T) {
 	m, planner := newLoadedModel(t, 10)
 	m.runUnderLoad(planner, time.Second, applyToAll(saturatingLoad))
-	hottestID := m.shards[1].leaderID
+	saturatedIDs := m.plan.Topology.Shards[1].NodeIds
 	m.runUnderLoad(planner, time.Minute, func(nodeID uint32) modelLoad {
-		if nodeID == hottestID {
+		if slices.Contains(saturatedIDs, nodeID) {
 			return saturatingLoad
 		}
 		return modelLoad{}
@@ -118,12 +132,11 @@ func TestPlanner_ConcentratesNoCopysetWhileAnotherIsSaturated(t *testing.T) {
 }
 
 func TestPlanner_SpreadsOnlyIfAnotherMachineHasSpareCPU(t *testing.T) {
-	for name, test := range map[string]struct{ followerBusyNs, ownBusyNs, socketCount, expectedCount int }{
-		"full dedicated machine": {9e8, 9e8, 0, 1},
-		"busy dedicated machine": {7e8, 7e8, 300, 5},
-		"busy shared machine":    {7e8, 1e8, 300, 1},
-		"few clients":            {7e8, 1e8, 1, 5},
-		"half a shared machine":  {5e8, 1e8, 300, 5},
+	for name, test := range map[string]struct{ followerBusyNs, socketCount, expectedCount int }{
+		"full machine":   {9e8, 0, 1},
+		"busy machine":   {7e8, 300, 1},
+		"few clients":    {7e8, 1, 5},
+		"half a machine": {5e8, 300, 5},
 	} {
 		m, planner := newLoadedModel(t, 5)
 		leaderID := m.shards[1].leaderID
@@ -132,7 +145,6 @@ func TestPlanner_SpreadsOnlyIfAnotherMachineHasSpareCPU(t *testing.T) {
 			for id, node := range m.nodes {
 				node.load = node.load.CloneVT()
 				node.load.MachineBusyNs += map[bool]uint64{true: 1e9, false: uint64(test.followerBusyNs)}[id == leaderID]
-				node.load.CoreBusyNs += uint64(test.ownBusyNs)
 				node.load.ClientSocketCount = uint32(test.socketCount)
 			}
 			m.runUnderLoad(planner, time.Second, applyToAll(saturatingLoad))
@@ -180,7 +192,9 @@ func TestPlanner_ConcentratesOnlyALoadThatFitsOneNode(t *testing.T) {
 		"a lower rate, busy nodes": {modelLoad{worker: 0.9, requestRate: 1000}, never},
 		"data beyond one cache":    {modelLoad{worker: 0.1, readers: 0.05, requestRate: 1000}, never},
 		"a higher request rate":    {modelLoad{cores: 0.3, requestRate: 25_000}, never},
-		"much cheaper requests":    {modelLoad{worker: 0.2, requestRate: 50_000}, minConcentrationDelay},
+		"cheaper requests":         {modelLoad{worker: 0.2, requestRate: 50_000}, never},
+		"refused requests":         {modelLoad{worker: 0.1, requestRate: 1000, refusedRate: 100}, never},
+		"waiting requests":         {modelLoad{worker: 0.1, requestRate: 10, waitingCount: 100}, never},
 		"few expensive requests":   {modelLoad{readers: 1, requestRate: 100, isSaturated: true}, never},
 	} {
 		m, planner := newSpreadModel(t)
@@ -194,14 +208,14 @@ func TestPlanner_ConcentratesAgainAfterALeaderWasSlowedForAMoment(t *testing.T) 
 	m.runUnderLoad(planner, time.Minute, applyToAll(modelLoad{worker: 0.6, requestRate: 50_000}))
 	m.runUnderLoad(planner, time.Second, applyToAll(modelLoad{worker: 1, requestRate: 20_000, isSaturated: true}))
 	require.Equal(t, 5, m.countLeaders())
-	require.Equal(t, minConcentrationDelay, m.measureConcentrationDelay(planner, modelLoad{worker: 0.5, requestRate: 7000}, time.Hour))
+	require.Equal(t, minConcentrationDelay, m.measureConcentrationDelay(planner, modelLoad{worker: 0.5, requestRate: 6000}, time.Hour))
 }
 
 func TestPlanner_ConcentratesUnderLoadOnceColdReadsHaveEnded(t *testing.T) {
 	m, planner := newLoadedModel(t, 5)
 	m.hasIdleMachines = true
 	m.runUnderLoad(planner, time.Second, applyToAll(modelLoad{readers: 1, requestRate: 20_000, isSaturated: true}))
-	load := modelLoad{worker: 0.4, readers: 0.2, requestRate: 7000}
+	load := modelLoad{worker: 0.15, readers: 0.1, requestRate: 7000}
 	require.Equal(t, time.Minute, m.measureConcentrationDelay(planner, load, time.Minute), "the reads need more than one node")
 	load.readers = 0.01
 	require.Equal(t, minConcentrationDelay, m.measureConcentrationDelay(planner, load, time.Minute))
@@ -240,28 +254,34 @@ func TestPlanner_SpreadsDuringMovesAndKeepsThatArrangement(t *testing.T) {
 	require.Equal(t, 5, m.countLeaders())
 }
 
-func TestPlanner_ConcentratesALoadOfCallsOnlyOnSharedMachines(t *testing.T) {
-	for ownUtilization, expectedCount := range map[float64]int{0.1: 1, 0.7: 5} {
-		m, planner := newSpreadModel(t)
-		load := saturatingLoad
-		load.cores, load.callRate = ownUtilization, load.requestRate/2
-		m.runUnderLoad(planner, 30*time.Second, applyToAll(load))
-		require.Equal(t, expectedCount, m.countLeaders(), "the nodes use %v of machines that are 0.7 busy", ownUtilization)
+// runWithCalls keeps the shared machine at machineUtilization while all leaders are saturated.
+func (m *model) runWithCalls(planner *Planner, duration time.Duration, machineUtilization float64, requestRate uint64) {
+	m.hasIdleMachines = true
+	for range duration / time.Second {
+		for _, node := range m.nodes {
+			node.load = node.load.CloneVT()
+			node.load.MachineBusyNs += uint64(machineUtilization * 1e9)
+		}
+		m.runUnderLoad(planner, time.Second, applyToAll(modelLoad{worker: 0.9, requestRate: requestRate, callRate: requestRate / 2, isSaturated: true}))
 	}
 }
 
+func TestPlanner_ConcentratesALoadOfCallsOnlyIfSpreadLeadersFillTheMachineAndServeLess(t *testing.T) {
+	m, planner := newSpreadModel(t)
+	m.runWithCalls(planner, time.Minute, 0.6, 15_000)
+	m.runWithCalls(planner, time.Minute, 0.95, 30_000)
+	require.Equal(t, 5, m.countLeaders())
+	require.True(t, planner.copysets[0].concentratedAt.IsZero())
+	m.runWithCalls(planner, 2*minConcentrationDelay, 0.95, 15_000)
+	require.Equal(t, 1, m.countLeaders())
+}
+
 func TestPlanner_SpreadsNoLoadOfCallsForASampleThatIncludesAnIdleTime(t *testing.T) {
-	for ownUtilization, expectedCount := range map[float64]int{0.1: 1, 0.7: 5} {
+	for machineUtilization, expectedCount := range map[float64]int{0.7: 1, 0.5: 5} {
 		m, planner := newLoadedModel(t, 5)
-		for _, node := range m.nodes {
-			node.load = node.load.CloneVT()
-			node.load.ElapsedNs += uint64(3 * time.Second)
-		}
-		load := saturatingLoad
-		load.cores, load.callRate = ownUtilization, load.requestRate/2
-		m.runUnderLoad(planner, time.Second, applyToAll(load))
+		m.runWithCalls(planner, time.Second, machineUtilization/4, 100_000)
 		require.Equal(t, 1, m.countLeaders())
-		m.runUnderLoad(planner, time.Second, applyToAll(load))
-		require.Equal(t, expectedCount, m.countLeaders(), "the nodes use %v of machines that are 0.7 busy", ownUtilization)
+		m.runWithCalls(planner, costlySampleCount*time.Second, machineUtilization, 100_000)
+		require.Equal(t, expectedCount, m.countLeaders(), "machine utilization %v", machineUtilization)
 	}
 }

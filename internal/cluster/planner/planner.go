@@ -61,6 +61,7 @@ type nodeState struct {
 	downSince  time.Time
 	damage     *damage
 	load       nodeLoad
+	share      shareState
 	shardRates shardRates
 	isPolling  bool
 	// isBusy is true from a node-level action until it completes, or after
@@ -79,6 +80,11 @@ func (n *nodeState) isActive() bool {
 	return n.isServing() && n.status.State == nodev1.NodeStatus_STATE_ACTIVE
 }
 
+// isFit reports whether the node may take more load.
+func (n *nodeState) isFit() bool {
+	return n.isActive() && n.descriptor.State == nodev1.NodeDescriptor_STATE_ACTIVE && n.status.SlowReason == ""
+}
+
 // Planner holds one controller's view of the cluster. It is not safe for
 // concurrent use.
 type Planner struct {
@@ -88,6 +94,7 @@ type Planner struct {
 	shards           []shardState
 	copysets         []copysetState
 	swaps            swapState
+	sharesChangedAt  time.Time
 	// unsettled lists the shards that may need an action, most urgent first.
 	unsettled        []uint32
 	round            uint64
@@ -151,6 +158,7 @@ func (p *Planner) Update(plan *adminv1.Plan, polls []Poll, now time.Time) {
 	}
 	p.trackReaderWaits(now)
 	p.trackFittingCopysets(now)
+	p.trackShares()
 	p.trackShardRates(now)
 }
 

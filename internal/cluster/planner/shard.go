@@ -33,6 +33,8 @@ type shardState struct {
 	// awaitsReaders stops the shard's move. readerWaitTime is when that move first waited.
 	awaitsReaders  bool
 	readerWaitTime time.Time
+	// leaderMovedAt is when proposeShares last changed the preferred leader.
+	leaderMovedAt time.Time
 }
 
 // updateShards merges the latest statuses and finds the unsettled shards.

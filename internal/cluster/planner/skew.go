@@ -9,15 +9,14 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// balanceInterval separates two changes of one copyset's leaders by request rate (journal/leader-placement.md).
-const balanceInterval = 10 * time.Second
-
-// A copyset that is bound by its calls is not spread. Instead a shard with more than isolationShare of its requests
+// Spreading a copyset with many calls costs much of the CPU of a shared machine. There a shard with more than isolationShare of its requests
 // gets a leader of its own, until it has half of that share (journal/direct-calls.md).
 const (
 	isolationShare = 1.0 / 3
 	// minRelievedRate is the request rate of the other shards below which that gains nothing.
 	minRelievedRate = 1000
+	// isolationInterval separates two such changes of one copyset.
+	isolationInterval = 10 * time.Second
 )
 
 // shardRates is the request rate of each of a node's replicas, between two polls with replicas.
@@ -48,44 +47,20 @@ func (r *shardRates) observeStatus(status *nodev1.NodeStatus) {
 	}
 }
 
-// proposeBalance returns the published placements with the leaders of each spread copyset that has a saturated
-// node balanced by request rate, and those of hot shards isolated. It returns nil if no leader should change.
+// proposeBalance returns the published placements with the leaders of spread copysets divided
+// by capacity, and those of hot shards isolated. It returns nil if no leader should change.
 func (p *Planner) proposeBalance(now time.Time) []*nodev1.Placement {
-	shards, hasChanged := slices.Clone(p.plan.Topology.Shards), false
+	shards := slices.Clone(p.plan.Topology.Shards)
+	hasChanged := p.proposeShares(shards, now)
 	for index := range p.copysets {
-		state := &p.copysets[index]
-		nodeIDs := p.listFitNodes(state.NodeIDs)
-		isChanged := false
-		switch {
-		case now.Sub(state.balancedAt) < balanceInterval:
-		case state.IsConcentrated:
-			isChanged = p.updateIsolation(shards, state, nodeIDs)
-		case slices.ContainsFunc(nodeIDs, func(id uint32) bool { return p.nodes[id].load.isSaturated() }):
-			isChanged = p.balanceCopyset(shards, state.ShardIDs, nodeIDs)
-		}
-		if isChanged {
-			state.balancedAt, hasChanged = now, true
+		if state := &p.copysets[index]; state.IsConcentrated && now.Sub(state.isolatedAt) >= isolationInterval && p.updateIsolation(shards, state, p.listFitNodes(state.NodeIDs)) {
+			state.isolatedAt, hasChanged = now, true
 		}
 	}
 	if !hasChanged {
 		return nil
 	}
 	return shards
-}
-
-// balanceCopyset is placement.BalanceLoad, but a shard whose preferred leader is unfit counts for the node that leads it.
-// After a spread that is the saturated node, which keeps such shards.
-func (p *Planner) balanceCopyset(shards []*nodev1.Placement, shardIDs, fitNodeIDs []uint32) (hasChanged bool) {
-	current := slices.Clone(shards)
-	for _, id := range shardIDs {
-		if leaderID := p.shards[id].leaderID; !slices.Contains(fitNodeIDs, shards[id].NodeIds[0]) && slices.Contains(fitNodeIDs, leaderID) {
-			current[id] = placement.ReplaceLeader(shards[id], leaderID, false)
-		}
-	}
-	if hasChanged = placement.BalanceLoad(current, shardIDs, fitNodeIDs, p.sumShardRates()); hasChanged {
-		copy(shards, current)
-	}
-	return hasChanged
 }
 
 // updateIsolation replaces at most one element of shards, and reports whether it has. fitNodeIDs belong to the concentrated copyset.
@@ -96,7 +71,7 @@ func (p *Planner) updateIsolation(shards []*nodev1.Placement, state *copysetStat
 		return false
 	}
 	leaderID := shards[state.ShardIDs[sharedIndex]].NodeIds[0]
-	if isolatedIndex < 0 && (!p.nodes[leaderID].load.isBusyWithCalls() || !p.isBoundByCalls(state.NodeIDs, (*nodeLoad).isMachineShared)) {
+	if load := p.sumLoads(state.NodeIDs); isolatedIndex < 0 && (!p.nodes[leaderID].load.isBusyWithCalls() || !load.sharesCores) {
 		return false
 	}
 	rates, totalRate := p.sumShardRates(), 0.0
@@ -121,10 +96,7 @@ func (p *Planner) updateIsolation(shards []*nodev1.Placement, state *copysetStat
 
 // listFitNodes returns those of nodeIDs that may take more load.
 func (p *Planner) listFitNodes(nodeIDs []uint32) []uint32 {
-	return slices.DeleteFunc(slices.Clone(nodeIDs), func(id uint32) bool {
-		node := p.nodes[id]
-		return !node.isActive() || node.descriptor.State != nodev1.NodeDescriptor_STATE_ACTIVE || node.status.SlowReason != ""
-	})
+	return slices.DeleteFunc(slices.Clone(nodeIDs), func(id uint32) bool { return !p.nodes[id].isFit() })
 }
 
 // sumShardRates returns the request rates by shard ID.

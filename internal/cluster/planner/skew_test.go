@@ -40,7 +40,7 @@ func TestPlanner_MovesOtherShardsAwayFromAHotOneOnlyIfItSaturatesItsNode(t *test
 	require.Same(t, plan, m.plan)
 	for _, hotID := range []int{1, 2} {
 		require.NotZero(t, m.countColocatedShards(hotID))
-		m.runWithHotShard(planner, 3*balanceInterval, hotID, true)
+		m.runWithHotShard(planner, 30*time.Second, hotID, true)
 		require.Zero(t, m.countColocatedShards(hotID))
 		plan = m.plan
 		m.runWithHotShard(planner, time.Minute, hotID, true)
@@ -52,7 +52,7 @@ func TestPlanner_MovesOtherShardsAwayFromAHotOneOnlyIfItSaturatesItsNode(t *test
 func TestPlanner_GivesAHotShardOfALoadOfCallsItsOwnLeaderWhileItIsHot(t *testing.T) {
 	m, planner := newLoadedModel(t, 5)
 	runWithRate := func(hotRate uint64, load modelLoad) {
-		for range 3 * balanceInterval / time.Second {
+		for range 3 * isolationInterval / time.Second {
 			for id := 1; id < len(m.shards); id++ {
 				m.nodes[m.shards[id].leaderID].replicas[uint32(id)].writeCount += map[bool]uint64{true: hotRate, false: 1000}[id == 1]
 			}
@@ -91,23 +91,4 @@ func TestPlanner_AwaitsShardRatesOnlyInTheRoundInWhichANodeBecomesBusyWithCalls(
 		awaited = append(awaited, planner.AwaitsShardRates())
 	}
 	require.Equal(t, []bool{false, true, false, false, true}, awaited)
-}
-
-func TestPlanner_DividesTheShardsOfSlowNodesThatASaturatedLeaderKeeps(t *testing.T) {
-	m, planner := newLoadedModel(t, 5)
-	nodeIDs := slices.Clone(m.plan.Topology.Shards[1].NodeIds)
-	m.nodes[nodeIDs[3]].slowReason, m.nodes[nodeIDs[4]].slowReason = "test", "test"
-	m.runUnderLoad(planner, time.Second, applyToAll(modelLoad{}))
-	for range 2 * balanceInterval / time.Second {
-		for id := 1; id < len(m.shards); id++ {
-			m.nodes[m.shards[id].leaderID].replicas[uint32(id)].writeCount += 1000
-		}
-		m.runUnderLoad(planner, time.Second, func(nodeID uint32) modelLoad {
-			return modelLoad{worker: 0.9, requestRate: 15_000, isSaturated: nodeID == nodeIDs[0]}
-		})
-	}
-	require.Equal(t, 3, m.countLeaders())
-	for id := 1; id < len(m.shards); id++ {
-		require.LessOrEqual(t, m.countColocatedShards(id), len(m.shards)/3, "shard %d", id)
-	}
 }

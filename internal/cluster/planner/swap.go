@@ -21,7 +21,9 @@ const (
 
 // swapState holds the shards' request rates since the cluster has been settled and has had a spread copyset.
 type swapState struct {
-	samples              [][]float64
+	samples [][]float64
+	// overloadCounts has, by the key of a copyset, the number of samples in which one of its nodes was overloaded or unfit.
+	overloadCounts       map[string]int
 	sampledAt, swappedAt time.Time
 }
 
@@ -32,7 +34,14 @@ func (p *Planner) trackShardRates(now time.Time) {
 	if len(p.unsettled) > 0 || len(p.plan.Targets) > 0 || len(p.copysets) < 2 || !hasSpreadCopyset || p.plan.Topology.HasFixedMembers() {
 		s.samples = nil
 	} else if now.Sub(s.sampledAt) >= rateSampleInterval {
-		s.samples, s.sampledAt = append(s.samples, p.sumShardRates()), now
+		if s.samples, s.sampledAt = append(s.samples, p.sumShardRates()), now; len(s.samples) == 1 {
+			s.overloadCounts = make(map[string]int)
+		}
+		for _, state := range p.copysets {
+			if slices.ContainsFunc(state.NodeIDs, func(id uint32) bool { return !p.nodes[id].isFit() || p.nodes[id].load.isOverloaded() }) {
+				s.overloadCounts[state.Key]++
+			}
+		}
 	}
 }
 
@@ -53,13 +62,18 @@ func (p *Planner) proposeSwaps(now time.Time) map[uint32]*nodev1.Placement {
 		slices.Sort(values)
 		rates[id] = values[(len(values)-1)/2]
 	}
-	var copysets []placement.Copyset
+	// A copy is worth its cost only to a copyset that lacks capacity. The low rate of such a copyset shows no room either.
+	var overloaded, unloaded []placement.Copyset
 	for _, state := range p.copysets {
-		if len(p.listFitNodes(state.NodeIDs)) == len(state.NodeIDs) {
-			copysets = append(copysets, state.Copyset)
+		switch overloadCount := p.swaps.overloadCounts[state.Key]; {
+		case len(p.listFitNodes(state.NodeIDs)) < len(state.NodeIDs):
+		case 2*overloadCount > len(samples):
+			overloaded = append(overloaded, state.Copyset)
+		case overloadCount == 0:
+			unloaded = append(unloaded, state.Copyset)
 		}
 	}
-	targets := placement.PlanSwaps(p.plan.Topology.Shards, copysets, rates, max(len(p.shards)/shardsPerSwap, minSwapLimit))
+	targets := placement.PlanSwaps(p.plan.Topology.Shards, overloaded, unloaded, rates, max(len(p.shards)/shardsPerSwap, minSwapLimit))
 	if len(targets) > 0 {
 		p.swaps.swappedAt = now
 	}

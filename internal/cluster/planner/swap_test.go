@@ -59,6 +59,19 @@ func TestPlanner_SwapsHotShardsOnlyForALastingLoadAndOncePerInterval(t *testing.
 	require.NotZero(t, m.runWithHotShards(planner, 2*observationTime, hotIDs...))
 }
 
+// A bulk load overloads every copyset, and the slower ones serve less of it.
+func TestPlanner_SwapsNoShardWithACopysetThatServesLittleBecauseItIsOverloaded(t *testing.T) {
+	m, planner := newLoadedModel(t, 10)
+	slowCopyset := m.listCopysets()[1]
+	for range 3 * observationTime / time.Second {
+		for id := uint32(1); int(id) < len(m.shards); id++ {
+			m.nodes[m.shards[id].leaderID].replicas[id].writeCount += map[bool]uint64{true: 500, false: 1000}[slices.Contains(slowCopyset.ShardIDs, id)]
+		}
+		m.runUnderLoad(planner, time.Second, applyToAll(saturatingLoad))
+	}
+	require.Zero(t, m.actionCounts[AddLearner])
+}
+
 func TestPlanner_SwapsNoShardOfACopysetWithAFailedNode(t *testing.T) {
 	m, _ := newLoadedModel(t, 10)
 	planner, copysets := New(m.plan, time.Hour), m.listCopysets()

@@ -55,8 +55,9 @@ type Config struct {
 	// OnSaturation runs when the node has become saturated.
 	OnSaturation func()
 	// These may be nil. The package node describes them.
-	CheckCredentials                    func() error
-	GetCoreBusyTime, GetMachineBusyTime func() time.Duration
+	CheckCredentials   func() error
+	GetCoreBusyTime    func() time.Duration
+	GetMachineBusyTime func() (busyTime, stolenTime time.Duration)
 }
 
 // environment is what the parts of a Monitor observe.

@@ -52,7 +52,11 @@ func encodeReport(report *latencyReport) []byte {
 func decodeReport(encoded []byte) (report latencyReport, err error) {
 	decoder := wire.NewDecoder(encoded)
 	report.isSlow, report.needsReports = decoder.ReadUint8() != 0, decoder.ReadUint8() != 0
-	for kind := range report.means {
+	for kind := range latencyKindCount {
+		if kind == throttlingLatency && decoder.Len() == 0 {
+			// Release 992f56b7 neither sends nor reads it.
+			break
+		}
 		report.means[kind] = time.Duration(min(decoder.ReadUvarint(), uint64(maxReportedLatency)))
 	}
 	return report, decoder.Err()

@@ -32,7 +32,7 @@ type sampler struct {
 	// latencies is indexed by latencyKind. The pinger has the round trips.
 	latencies                       [roundTripLatency]movingMean
 	saturationRate, utilizationBits atomic.Uint64
-	isReadBound, isReadingTables    atomic.Bool
+	isReadingTables                 atomic.Bool
 	// cpuUtilizationBits is the float64 of Monitor.GetCPUUtilization.
 	cpuUtilizationBits atomic.Uint64
 	// roundInterval is the time.Duration of Monitor.GetRoundInterval.
@@ -49,6 +49,7 @@ type sampler struct {
 	// machineBusyTime was read machineSampleAge ago.
 	machineBusyTime, machineSampleAge time.Duration
 	machineUtilization                float64
+	throttledTime                     time.Duration
 	sentBytes                         uint64
 	readerBusyTime, fetchCount        int64
 	peaks                             latencyPeaks
@@ -71,12 +72,13 @@ func (s *sampler) getLoad() *nodev1.Load {
 	load := &nodev1.Load{
 		ElapsedNs:      uint64(time.Duration(s.transport.GetElapsedMilli()) * time.Millisecond),
 		ReaderBusyNs:   s.Readers.getBusyTime(),
-		SaturationRate: s.saturationRate.Load(), IsReadBound: s.isReadBound.Load(),
+		SaturationRate: s.saturationRate.Load(),
 	}
 	for _, w := range s.Workers {
 		load.WorkerBusyNs = append(load.WorkerBusyNs, uint64(w.Loop.GetBusyTime()))
 		load.RequestCount += w.ServedCount.Load()
 		load.CallCount += w.CallCount.Load()
+		load.TraceCount, load.LogLatencySum = load.TraceCount+w.traceCount.Load(), load.LogLatencySum+w.logLatencySum.Load()
 	}
 	if s.GetCoreBusyTime != nil {
 		load.CoreBusyNs = uint64(s.GetCoreBusyTime())
@@ -110,7 +112,6 @@ func (s *sampler) run(ctx context.Context, clientLoops []*eventloop.Loop) {
 		s.publishUtilization()
 		s.publishCPUUtilization()
 		s.saturation.addSample(&s.sample)
-		s.isReadBound.Store(s.saturation.isReadBound())
 		if s.saturationRate.Swap(s.saturation.getSaturationRate()) == 0 && s.saturation.isSaturated {
 			s.OnSaturation()
 		}
@@ -169,11 +170,21 @@ func (s *sampler) compareLatencies() (report latencyReport, peerReports []latenc
 	}
 	report.means[roundTripLatency], peerReports = s.pinger.finishSample()
 	s.publishRoundInterval(report.means[roundTripLatency])
+	if s.throttledTime += min(s.sample.duration, maxSampleWeight); !slices.ContainsFunc(s.Workers, func(w *Worker) bool { return w.IsThrottled.Load() }) {
+		// 0 would tell the peers that it is not measured.
+		s.throttledTime = 1
+	}
+	report.means[throttlingLatency] = s.throttledTime
 	load := ownLoad{coreUtilization: s.sample.coreUtilization, sendRate: s.sample.sendRate, hasBacklog: s.saturation.backlogTime > 0 || s.sample.hasBacklog()}
 	for _, w := range s.Workers {
 		load.loopDelay = max(load.loopDelay, w.loopDelay.finishSample())
+		load.leadsMostShards = load.leadsMostShards || w.LeadsMostShards.Load()
 	}
-	s.slowness.addSample(s.sample.duration, describeOutlier(&report, peerReports, load), peerReports)
+	outlier := describeOutlier(&report, peerReports, load)
+	if outlier != "" && s.throttledTime > maxThrottledTime {
+		s.slowness.outlierTime = maxOutlierTime
+	}
+	s.slowness.addSample(s.sample.duration, outlier, peerReports)
 	report.means[syncLatency] = max(report.means[syncLatency], s.sample.pendingStall)
 	report.means = s.peaks.addSample(s.sample.duration, report.means)
 	if report.isSlow = s.slowness.reason != ""; !report.isSlow {
@@ -222,7 +233,7 @@ func (s *sampler) sampleMachine(isIdle bool) {
 	case isIdle || s.GetMachineBusyTime == nil:
 		s.machineUtilization = 0
 	case sample.hasRequests() || s.machineSampleAge >= idleSampleInterval:
-		busyTime := s.GetMachineBusyTime()
+		busyTime, _ := s.GetMachineBusyTime()
 		s.machineUtilization = float64(busyTime-s.machineBusyTime) / float64(s.machineSampleAge)
 		s.machineBusyTime, s.machineSampleAge = busyTime, 0
 	}

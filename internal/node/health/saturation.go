@@ -88,8 +88,8 @@ type saturationDetector struct {
 	// drainTime is the remaining time in which earlier stalls explain a backlog.
 	drainTime time.Duration
 	// The remaining fields are sums over the samples that have counted since backlogTime was 0.
-	duration, readerBusyTime time.Duration
-	requestCount             uint64
+	duration     time.Duration
+	requestCount uint64
 }
 
 func (d *saturationDetector) addSample(sample *loadSample) {
@@ -109,12 +109,6 @@ func (d *saturationDetector) addSample(sample *loadSample) {
 	}
 	d.isSaturated = d.isSaturated || d.backlogTime >= saturationDelay
 	d.duration, d.requestCount = d.duration+sample.duration, d.requestCount+sample.requestCount
-	d.readerBusyTime += time.Duration(sample.readerUtilization * float64(sample.duration))
-}
-
-// isReadBound returns Load.is_read_bound.
-func (d *saturationDetector) isReadBound() bool {
-	return d.isSaturated && float64(d.readerBusyTime) > backlogUtilization*float64(d.duration)
 }
 
 // getSaturationRate returns Load.saturation_rate.

@@ -95,11 +95,3 @@ func TestSaturation_IgnoresTheBacklogOfAStall(t *testing.T) {
 	detector.addSamples(backloggedLoad, maxDrainTime+saturationDelay)
 	require.Equal(t, uint64(10_000), detector.getSaturationRate())
 }
-
-func TestSaturation_IsReadBoundOnlyWithBusyReaders(t *testing.T) {
-	for utilization, expected := range map[float64]bool{0.3: false, 1: true} {
-		var detector saturationDetector
-		detector.addSamples(loadSample{hasReadBacklog: true, readerUtilization: utilization}, saturationDelay)
-		require.Equal(t, expected, detector.isReadBound(), "utilization %v", utilization)
-	}
-}

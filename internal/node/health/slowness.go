@@ -20,6 +20,8 @@ const (
 	bulkSendRate = 100e6
 	// slowDelay with outliers makes a node slow. It exceeds what one stall or pause of any length adds.
 	slowDelay = 1500 * time.Millisecond
+	// Throttling is an outlier only after maxThrottledTime, when waiting writes are refused. It needs no further delay then.
+	maxThrottledTime = time.Second
 	// Time without an outlier counts against that, divided by outlierDecayDivisor, so intermittent faults add up.
 	outlierDecayDivisor = 4
 	maxOutlierTime      = 2 * time.Second
@@ -37,10 +39,12 @@ const (
 	syncLatency
 	readLatency
 	roundTripLatency
+	// throttlingLatency is the time for which a worker has been unable to propose, for lack of flushes.
+	throttlingLatency
 	latencyKindCount
 )
 
-var latencyNames = [latencyKindCount]string{"scheduling delay", "log sync time", "table read time", "round trip time"}
+var latencyNames = [latencyKindCount]string{"scheduling delay", "log sync time", "table read time", "round trip time", "time of throttling"}
 
 // latencyValues has 0 for a latency that the node has not measured.
 type latencyValues [latencyKindCount]time.Duration
@@ -75,9 +79,9 @@ type latencyReport struct {
 // ownLoad is the load that can explain a node's latencies. That is no fault, because it would move with the leadership.
 type ownLoad struct {
 	// loopDelay is the mean wait for the slowest worker.
-	loopDelay                 time.Duration
-	coreUtilization, sendRate float64
-	hasBacklog                bool
+	loopDelay                   time.Duration
+	coreUtilization, sendRate   float64
+	hasBacklog, leadsMostShards bool
 }
 
 func (l ownLoad) explainsLatency(kind latencyKind) bool {
@@ -89,6 +93,9 @@ func (l ownLoad) explainsLatency(kind latencyKind) bool {
 	case roundTripLatency:
 		// A ping waits behind the batches that precede it.
 		return l.hasBacklog || l.sendRate > bulkSendRate
+	case throttlingLatency:
+		// Otherwise the entries of other leaders take the room that each flush frees, so its own writes would starve.
+		return l.leadsMostShards
 	default:
 		// The read latency has no wait in a queue.
 		return false
@@ -123,7 +130,9 @@ func describeOutlier(own *latencyReport, peers []latencyReport, load ownLoad) st
 		}
 		median := findMedian(means)
 		limit := outlierFactor*median + outlierMargin
-		if kind != schedulingLatency {
+		if kind == throttlingLatency {
+			limit = max(limit, maxThrottledTime)
+		} else if kind != schedulingLatency {
 			// A loop notices a completion at the end of its cycle, and loopDelay is about half of one.
 			limit += 2 * load.loopDelay
 		}

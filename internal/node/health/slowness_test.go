@@ -18,7 +18,7 @@ func newReports(kind latencyKind, meansMs ...int) (reports []latencyReport) {
 }
 
 func TestDescribeOutlier_ComparesEachLatencyWithMostPeers(t *testing.T) {
-	for kind := range latencyKindCount {
+	for kind := range throttlingLatency {
 		// The first value is the node's own.
 		describe := func(meansMs ...int) string {
 			reports := newReports(kind, meansMs...)
@@ -31,6 +31,18 @@ func TestDescribeOutlier_ComparesEachLatencyWithMostPeers(t *testing.T) {
 		require.Empty(t, describe(40, 1, 1, 40, 40), "a majority is slow")
 		require.Empty(t, describe(40, 1, 0, 0, 0), "one peer with a measurement")
 	}
+}
+
+func TestDescribeOutlier_FindsLastingThrottlingThatOtherLeadersCause(t *testing.T) {
+	describe := func(load ownLoad, meansMs ...int) string {
+		reports := newReports(throttlingLatency, meansMs...)
+		return describeOutlier(&reports[0], reports[1:], load)
+	}
+	require.NotEmpty(t, describe(ownLoad{hasBacklog: true}, 1100, 1, 1, 300, 300))
+	require.Empty(t, describe(ownLoad{}, 900, 1, 1, 1, 1), "one flush")
+	require.Empty(t, describe(ownLoad{}, 1100, 1, 600, 600, 600), "most nodes are throttled")
+	require.Empty(t, describe(ownLoad{leadsMostShards: true}, 1100, 1, 1, 1, 1), "its own writes throttle it")
+	require.Empty(t, describe(ownLoad{}, 1100, 0, 0, 0, 0), "peers of an earlier release")
 }
 
 func TestDescribeOutlier_IgnoresSlowReadsDuringAStallThatThePeersSyncsShow(t *testing.T) {
@@ -49,7 +61,7 @@ func TestDescribeOutlier_IgnoresDelaysFromTheNodesOwnLoad(t *testing.T) {
 		{sendRate: 2 * bulkSendRate}:       {roundTripLatency},
 		{hasBacklog: true}:                 {syncLatency, roundTripLatency},
 	} {
-		for kind := range latencyKindCount {
+		for kind := range throttlingLatency {
 			reports := newReports(kind, 40, 1, 1, 1, 1)
 			require.Equal(t, slices.Contains(explainedKinds, kind), describeOutlier(&reports[0], reports[1:], load) == "", "%s with %+v", latencyNames[kind], load)
 		}
@@ -126,6 +138,11 @@ func TestLatencyReport_IsDecodedOnlyIfComplete(t *testing.T) {
 	report := latencyReport{means: latencyValues{1, 0, time.Second, time.Minute}, isSlow: true}
 	encoded := encodeReport(&report)
 	decoded, err := decodeReport(encoded)
+	require.NoError(t, err)
+	require.Equal(t, report, decoded)
+	// Release 992f56b7 omits the last value.
+	encoded = encoded[:len(encoded)-1]
+	decoded, err = decodeReport(encoded)
 	require.NoError(t, err)
 	require.Equal(t, report, decoded)
 	for size := range encoded {

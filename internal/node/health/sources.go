@@ -1,6 +1,7 @@
 package health
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -19,17 +20,25 @@ type Worker struct {
 	CallCount atomic.Uint64
 	// HasShards is set if the topology places a shard on the worker, and KnowsLeader if any replica has a leader.
 	HasShards, KnowsLeader atomic.Bool
-	// LedDataShardCount must be current while Monitor.CannotCallPeers.
+	// IsThrottled is set while a limit that all its replicas share stops proposals. LeadsMostShards is set if over half of them lead.
+	IsThrottled, LeadsMostShards atomic.Bool
+	// LedDataShardCount omits the metadata group.
 	LedDataShardCount atomic.Uint32
 
 	isLightlyLoaded atomic.Bool
 	queueDelay      durationSum
+	// These are the worker's parts of Load.trace_count and log_latency_sum.
+	traceCount, logLatencySum atomic.Uint64
 	// loopDelay is the wait of an action that each sample posts.
 	loopDelay movingMean
 }
 
-// ObserveQueueDelay takes the time that a traced request has waited for the worker.
-func (w *Worker) ObserveQueueDelay(delay time.Duration) { w.queueDelay.addDuration(delay) }
+// ObserveTrace takes the latency of a traced request, and the part of it in which the request has waited for the worker.
+func (w *Worker) ObserveTrace(latency, queueDelay time.Duration) {
+	w.queueDelay.addDuration(queueDelay)
+	w.logLatencySum.Add(uint64(1000 * math.Log1p(float64(latency.Microseconds()))))
+	w.traceCount.Add(1)
+}
 
 // IsLightlyLoaded reports whether the worker and the machine have CPU time to spare.
 func (w *Worker) IsLightlyLoaded() bool { return w.isLightlyLoaded.Load() }

@@ -173,6 +173,22 @@ func TestSaturatedCopyset_IsSpreadAndConcentratedAgainDespiteCrashes(t *testing.
 	})
 }
 
+func TestSaturatedCopyset_DividesTheShardsOfANodeThatCannotLead(t *testing.T) {
+	options := newLeaderOptions()
+	options.shardCount = 60
+	runIdleCluster(t, options, func(s *simulation) {
+		leader := s.requireOneLeader(s.nodes...)
+		others := slices.DeleteFunc(s.getOtherNodes(leader), func(machine *simNode) bool { return machine == s.waitUntilBalanced().leaders[0] })
+		others[0].crashProcess(simdisk.ProcessCrash)
+		s.setSaturated(true)
+		time.Sleep(10 * time.Second)
+		for machine, count := range s.countLeaderships(s.getOtherNodes(others[0])...) {
+			require.Less(s.t, count, 20, "shards that %s leads", machine.host)
+		}
+		others[0].startProcess()
+	})
+}
+
 // The delays cover the phases of the controller's idle poll.
 func TestSaturatedCopyset_IsSpreadAsSoonAsItsLeaderDetectsThat(t *testing.T) {
 	for delay := range 3 {

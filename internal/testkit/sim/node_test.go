@@ -149,7 +149,7 @@ func (n *simNode) newConfig(current *process) daemon.Config {
 		Node: node.Config{
 			FS: n.disk.Mount(), Network: cloneResolver{current.network, n.clonedHosts}, Clock: n, Logger: logger, Marker: n.marker,
 			MustRouteCall:   n.simulation.mustRouteCall,
-			GetCoreBusyTime: n.cores.getBusyTime, GetMachineBusyTime: n.getMachineBusyTime,
+			GetCoreBusyTime: n.cores.getBusyTime, GetMachineBusyTime: n.getMachineBusyTime, MachineID: 1,
 			GetMonotonicTime: func() time.Duration { return time.Duration(time.Now().UnixNano()) },
 			DataDirectory:    dataDirectory, ClusterName: "simulation", PeerListenAddress: n.host + ":" + peerPort,
 			ClusterID:    n.simulation.clusterID.Load(),
@@ -169,9 +169,9 @@ func (n *simNode) newConfig(current *process) daemon.Config {
 
 // getMachineBusyTime shows a machine that is half busy during the first options.loadedTime
 // of each loadPeriod. That is no light load, and does not keep a copyset from spreading.
-func (n *simNode) getMachineBusyTime() time.Duration {
+func (n *simNode) getMachineBusyTime() (busyTime, stolenTime time.Duration) {
 	elapsed, loadedTime := time.Since(n.simulation.log.startTime)+time.Duration(n.id)*loadPeriod/8, n.simulation.options.loadedTime
-	return (elapsed/loadPeriod*loadedTime + min(elapsed%loadPeriod, loadedTime)) / 2
+	return (elapsed/loadPeriod*loadedTime + min(elapsed%loadPeriod, loadedTime)) / 2, 0
 }
 
 func (n *simNode) drawLatency(limit time.Duration) time.Duration {

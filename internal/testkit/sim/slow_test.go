@@ -2,10 +2,13 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/clock"
@@ -142,5 +145,45 @@ func TestSharedDiskStalls_MoveAndSpreadNoLeader(t *testing.T) {
 				time.Sleep(stall + drawDuration(random, 500*time.Millisecond))
 			}
 		})
+	})
+}
+
+// The other leaders commit without the node, and take the room that each of its flushes frees.
+func TestSlowFlushes_OnOneNodeOfASpreadCopysetMoveItsLeaders(t *testing.T) {
+	const writerCount, valueSize, maxWriteLatency = 8, 4 << 10, 2 * time.Second
+	options := newOptions()
+	options.workerCount, options.shardCount = 1, 60
+	options.memtableBudget, options.segmentSize, options.replayBudget, options.retentionBudget = 2<<20, 256<<10, 4<<20, 32<<20
+	runScenario(t, options, func(s *simulation, _ *simNode, followers []*simNode) {
+		s.stopWorkload()
+		s.setSaturated(true)
+		s.waitUntilArranged(false)
+		leaders, slowNode := s.waitUntilBalanced().leaders, followers[1]
+		slowNode.setInterceptor(func(operation simdisk.Operation) error {
+			if operation.Kind == simdisk.KindSync && isStagedFile(operation.Path) {
+				time.Sleep(200 * time.Millisecond)
+			}
+			return nil
+		})
+		defer slowNode.setInterceptor(nil)
+		var writers sync.WaitGroup
+		endTime := time.Now().Add(8 * time.Second)
+		for writer := range writerCount {
+			writers.Go(func() {
+				value, source := make([]byte, valueSize), rand.NewChaCha8([32]byte{byte(writer)})
+				for index := 0; time.Now().Before(endTime); index++ {
+					_, _ = source.Read(value)
+					// Only the first writer waits for the slow node.
+					if shard := 1 + source.Uint64()%uint64(options.shardCount); (leaders[shard] == slowNode) == (writer == 0) {
+						result := s.sendThroughClient(newPut(s.getKey(uint32(shard), fmt.Sprint(writer, "-", index)), string(value)), maxWriteLatency)
+						assert.Equal(s.t, outcomeApplied, result.Outcome, "write to shard %d", shard)
+						time.Sleep(20 * time.Millisecond)
+					}
+				}
+			})
+		}
+		writers.Wait()
+		require.Contains(s.t, slowNode.requireStatus().SlowReason, "throttling")
+		require.Empty(s.t, s.countLeaderships(slowNode))
 	})
 }

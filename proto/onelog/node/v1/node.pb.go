@@ -2858,15 +2858,23 @@ type Load struct {
 	// The mean time, since the boot, in which the cores that the process may run on
 	// were not idle, whoever used them. 0 if it is unknown.
 	MachineBusyNs uint64 `protobuf:"varint,7,opt,name=machine_busy_ns,json=machineBusyNs,proto3" json:"machine_busy_ns,omitempty"`
-	// Set if table reads limit saturation_rate. That rate then depends on the
-	// contents of the caches, and is no measure of the node's capacity.
-	IsReadBound bool `protobuf:"varint,8,opt,name=is_read_bound,json=isReadBound,proto3" json:"is_read_bound,omitempty"`
 	// Calls of other shards that the node has answered.
 	CallCount uint64 `protobuf:"varint,9,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
 	// Not a counter. The connections on the node's client loops.
 	ClientSocketCount uint32 `protobuf:"varint,10,opt,name=client_socket_count,json=clientSocketCount,proto3" json:"client_socket_count,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Not a counter. It is equal for nodes that run on the same cores, and 0 if it is unknown.
+	MachineId uint64 `protobuf:"fixed64,11,opt,name=machine_id,json=machineId,proto3" json:"machine_id,omitempty"`
+	// Requests that were refused for overload or throttling, or that clients have shed.
+	RefusedCount uint64 `protobuf:"varint,12,opt,name=refused_count,json=refusedCount,proto3" json:"refused_count,omitempty"`
+	// Not a counter. The requests that have arrived and have no response yet.
+	WaitingCount uint64 `protobuf:"varint,13,opt,name=waiting_count,json=waitingCount,proto3" json:"waiting_count,omitempty"`
+	// The traced requests, and the sum of 1,000 times the natural logarithm of their latencies in microseconds.
+	TraceCount    uint64 `protobuf:"varint,14,opt,name=trace_count,json=traceCount,proto3" json:"trace_count,omitempty"`
+	LogLatencySum uint64 `protobuf:"varint,15,opt,name=log_latency_sum,json=logLatencySum,proto3" json:"log_latency_sum,omitempty"`
+	// The part of machine_busy_ns that the host of a virtual machine has withheld.
+	MachineStolenNs uint64 `protobuf:"varint,16,opt,name=machine_stolen_ns,json=machineStolenNs,proto3" json:"machine_stolen_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Load) Reset() {
@@ -2948,13 +2956,6 @@ func (x *Load) GetMachineBusyNs() uint64 {
 	return 0
 }
 
-func (x *Load) GetIsReadBound() bool {
-	if x != nil {
-		return x.IsReadBound
-	}
-	return false
-}
-
 func (x *Load) GetCallCount() uint64 {
 	if x != nil {
 		return x.CallCount
@@ -2965,6 +2966,48 @@ func (x *Load) GetCallCount() uint64 {
 func (x *Load) GetClientSocketCount() uint32 {
 	if x != nil {
 		return x.ClientSocketCount
+	}
+	return 0
+}
+
+func (x *Load) GetMachineId() uint64 {
+	if x != nil {
+		return x.MachineId
+	}
+	return 0
+}
+
+func (x *Load) GetRefusedCount() uint64 {
+	if x != nil {
+		return x.RefusedCount
+	}
+	return 0
+}
+
+func (x *Load) GetWaitingCount() uint64 {
+	if x != nil {
+		return x.WaitingCount
+	}
+	return 0
+}
+
+func (x *Load) GetTraceCount() uint64 {
+	if x != nil {
+		return x.TraceCount
+	}
+	return 0
+}
+
+func (x *Load) GetLogLatencySum() uint64 {
+	if x != nil {
+		return x.LogLatencySum
+	}
+	return 0
+}
+
+func (x *Load) GetMachineStolenNs() uint64 {
+	if x != nil {
+		return x.MachineStolenNs
 	}
 	return 0
 }
@@ -4951,7 +4994,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x11\n" +
 	"\rSTATE_DAMAGED\x10\x02\x12\x12\n" +
 	"\x0eSTATE_STARTING\x10\x03\x12\x12\n" +
-	"\x0eSTATE_STOPPING\x10\x04J\x04\b<\x10=J\x04\b=\x10>J\x04\b?\x10@J\x04\bP\x10Q\"\xfc\x02\n" +
+	"\x0eSTATE_STOPPING\x10\x04J\x04\b<\x10=J\x04\b=\x10>J\x04\b?\x10@J\x04\bP\x10Q\"\xbc\x04\n" +
 	"\x04Load\x12\x1d\n" +
 	"\n" +
 	"elapsed_ns\x18\x01 \x01(\x04R\telapsedNs\x12$\n" +
@@ -4961,12 +5004,19 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"coreBusyNs\x12#\n" +
 	"\rrequest_count\x18\x05 \x01(\x04R\frequestCount\x12'\n" +
 	"\x0fsaturation_rate\x18\x06 \x01(\x04R\x0esaturationRate\x12&\n" +
-	"\x0fmachine_busy_ns\x18\a \x01(\x04R\rmachineBusyNs\x12\"\n" +
-	"\ris_read_bound\x18\b \x01(\bR\visReadBound\x12\x1d\n" +
+	"\x0fmachine_busy_ns\x18\a \x01(\x04R\rmachineBusyNs\x12\x1d\n" +
 	"\n" +
 	"call_count\x18\t \x01(\x04R\tcallCount\x12.\n" +
 	"\x13client_socket_count\x18\n" +
-	" \x01(\rR\x11clientSocketCount\"\xa5\x01\n" +
+	" \x01(\rR\x11clientSocketCount\x12\x1d\n" +
+	"\n" +
+	"machine_id\x18\v \x01(\x06R\tmachineId\x12#\n" +
+	"\rrefused_count\x18\f \x01(\x04R\frefusedCount\x12#\n" +
+	"\rwaiting_count\x18\r \x01(\x04R\fwaitingCount\x12\x1f\n" +
+	"\vtrace_count\x18\x0e \x01(\x04R\n" +
+	"traceCount\x12&\n" +
+	"\x0flog_latency_sum\x18\x0f \x01(\x04R\rlogLatencySum\x12*\n" +
+	"\x11machine_stolen_ns\x18\x10 \x01(\x04R\x0fmachineStolenNsJ\x04\b\b\x10\t\"\xa5\x01\n" +
 	"\vJoinRequest\x124\n" +
 	"\btopology\x18\x01 \x01(\v2\x18.onelog.node.v1.TopologyR\btopology\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x1c\n" +

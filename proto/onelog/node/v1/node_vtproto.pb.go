@@ -818,9 +818,14 @@ func (m *Load) CloneVT() *Load {
 	r.RequestCount = m.RequestCount
 	r.SaturationRate = m.SaturationRate
 	r.MachineBusyNs = m.MachineBusyNs
-	r.IsReadBound = m.IsReadBound
 	r.CallCount = m.CallCount
 	r.ClientSocketCount = m.ClientSocketCount
+	r.MachineId = m.MachineId
+	r.RefusedCount = m.RefusedCount
+	r.WaitingCount = m.WaitingCount
+	r.TraceCount = m.TraceCount
+	r.LogLatencySum = m.LogLatencySum
+	r.MachineStolenNs = m.MachineStolenNs
 	if rhs := m.WorkerBusyNs; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2723,13 +2728,28 @@ func (this *Load) EqualVT(that *Load) bool {
 	if this.MachineBusyNs != that.MachineBusyNs {
 		return false
 	}
-	if this.IsReadBound != that.IsReadBound {
-		return false
-	}
 	if this.CallCount != that.CallCount {
 		return false
 	}
 	if this.ClientSocketCount != that.ClientSocketCount {
+		return false
+	}
+	if this.MachineId != that.MachineId {
+		return false
+	}
+	if this.RefusedCount != that.RefusedCount {
+		return false
+	}
+	if this.WaitingCount != that.WaitingCount {
+		return false
+	}
+	if this.TraceCount != that.TraceCount {
+		return false
+	}
+	if this.LogLatencySum != that.LogLatencySum {
+		return false
+	}
+	if this.MachineStolenNs != that.MachineStolenNs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5882,6 +5902,39 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MachineStolenNs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MachineStolenNs))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.LogLatencySum != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogLatencySum))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.TraceCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TraceCount))
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.WaitingCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WaitingCount))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.RefusedCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RefusedCount))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.MachineId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MachineId))
+		i--
+		dAtA[i] = 0x59
+	}
 	if m.ClientSocketCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClientSocketCount))
 		i--
@@ -5891,16 +5944,6 @@ func (m *Load) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CallCount))
 		i--
 		dAtA[i] = 0x48
-	}
-	if m.IsReadBound {
-		i--
-		if m.IsReadBound {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x40
 	}
 	if m.MachineBusyNs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MachineBusyNs))
@@ -8455,14 +8498,29 @@ func (m *Load) SizeVT() (n int) {
 	if m.MachineBusyNs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MachineBusyNs))
 	}
-	if m.IsReadBound {
-		n += 2
-	}
 	if m.CallCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CallCount))
 	}
 	if m.ClientSocketCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClientSocketCount))
+	}
+	if m.MachineId != 0 {
+		n += 9
+	}
+	if m.RefusedCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RefusedCount))
+	}
+	if m.WaitingCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WaitingCount))
+	}
+	if m.TraceCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TraceCount))
+	}
+	if m.LogLatencySum != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogLatencySum))
+	}
+	if m.MachineStolenNs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MachineStolenNs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15286,26 +15344,6 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsReadBound", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsReadBound = bool(v != 0)
 		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CallCount", wireType)
@@ -15340,6 +15378,111 @@ func (m *Load) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClientSocketCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineId", wireType)
+			}
+			m.MachineId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MachineId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedCount", wireType)
+			}
+			m.RefusedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitingCount", wireType)
+			}
+			m.WaitingCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitingCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TraceCount", wireType)
+			}
+			m.TraceCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TraceCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogLatencySum", wireType)
+			}
+			m.LogLatencySum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogLatencySum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineStolenNs", wireType)
+			}
+			m.MachineStolenNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MachineStolenNs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -25252,26 +25395,6 @@ func (m *Load) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsReadBound", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsReadBound = bool(v != 0)
 		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CallCount", wireType)
@@ -25306,6 +25429,111 @@ func (m *Load) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClientSocketCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineId", wireType)
+			}
+			m.MachineId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MachineId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedCount", wireType)
+			}
+			m.RefusedCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RefusedCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitingCount", wireType)
+			}
+			m.WaitingCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WaitingCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TraceCount", wireType)
+			}
+			m.TraceCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TraceCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogLatencySum", wireType)
+			}
+			m.LogLatencySum = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogLatencySum |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MachineStolenNs", wireType)
+			}
+			m.MachineStolenNs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MachineStolenNs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

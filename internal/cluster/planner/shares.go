@@ -1,0 +1,295 @@
+package planner
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/dorellpay/onelog/internal/cluster/placement"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
+
+// The policy that divides the leaders of spread copysets by capacity (journal/leaders-by-capacity.md).
+const (
+	// followerCost is the work of a node that leads nothing, relative to the further work of leading an equal share.
+	followerCost = 0.5
+
+	// A latency counts with latencyMargin, in seconds. It counts saturationFactor times if the node is saturated or
+	// above placement.FullUtilization, because requests then also wait in its sockets and in its clients.
+	latencyMargin    = 0.002
+	saturationFactor = 2
+	// Each sample adds the binary logarithm of a node's latency, over toleratedRatio times its peers' median, to its excess.
+	// At maxExcess the node is lagging: after 22 samples at 1.5 times the median, or 8 at twice. That takes at least minLagSampleCount
+	// samples, so that pauses of its host move nothing, or half as many if the node is overloaded.
+	toleratedRatio    = 1.3
+	maxExcess         = 4.5
+	minLagSampleCount = 4
+	// A node is underused after maxSpareCount samples in which it had little excess, and under
+	// spareShare of its peers' utilization. A sample in which most peers are saturated counts urgentSpareWeight times.
+	spareShare        = 0.85
+	maxSpareCount     = 30
+	urgentSpareWeight = 10
+	// idleUtilization is added to each utilization, so that the noise of a light load moves nothing.
+	idleUtilization = 0.1
+	// A lagging node is at its limit, whatever its counters show. Its utilization counts as minLagFactor to maxLagFactor times
+	// its peers', at which it keeps one shard. The lower bound is squared with each move that has not ended the lag.
+	minLagFactor, maxLagFactor = 1.1, 3.5
+
+	// shareInterval separates two moves in the cluster, because each sends the topology to all nodes and clients.
+	shareInterval = 2 * time.Second
+	// minLeaderTime is how long a moved leader stays, which bounds the moves of a shard that delays any node.
+	minLeaderTime = time.Minute
+)
+
+// shareState is the evidence, since a node's leaders last changed, that it has too many or too few.
+//
+// Invariants:
+//   - A leader moves only away from a lagging node or to an underused one, and only if the
+//     estimated capacities predict a lower utilization for the busier of the two.
+//   - No single sample makes a node lagging, so one pause of its host moves nothing.
+//   - The published leaders are the only lasting state, so a new controller reverses nothing.
+type shareState struct {
+	// peerIDs are the nodes of the node's spread copysets, including itself.
+	peerIDs      []uint32
+	hasNewSample bool
+	// isSettling discards the next sample, which includes the transfers.
+	isSettling bool
+	excess     float64
+	spareCount int
+	// These are moving means, or 0 before the first sample. utilization includes idleUtilization.
+	utilization, latencyRatio float64
+	// moveCount counts the consecutive moves that have not ended the lag.
+	moveCount int
+}
+
+func (s *shareState) isLagging() bool   { return s.excess >= maxExcess }
+func (s *shareState) isUnderused() bool { return s.spareCount >= maxSpareCount }
+
+func (p *Planner) updatePeers() {
+	for _, node := range p.nodes {
+		node.share.peerIDs = nil
+	}
+	for _, state := range p.copysets {
+		for _, id := range state.NodeIDs {
+			if node := p.nodes[id]; node != nil && !state.IsConcentrated {
+				node.share.peerIDs = append(node.share.peerIDs, state.NodeIDs...)
+			}
+		}
+	}
+	for _, node := range p.nodes {
+		slices.Sort(node.share.peerIDs)
+		node.share.peerIDs = slices.Compact(node.share.peerIDs)
+	}
+}
+
+// restartShares discards the evidence about nodes whose leaders change.
+func (p *Planner) restartShares(nodeIDs []uint32) {
+	for _, id := range nodeIDs {
+		if node := p.nodes[id]; node != nil {
+			node.share = shareState{peerIDs: node.share.peerIDs, isSettling: true, moveCount: node.share.moveCount}
+		}
+	}
+}
+
+// findPeerMedian returns the lower median of the values above 0 that getValue returns for a node and its fit peers, or 0.
+func (p *Planner) findPeerMedian(node *nodeState, getValue func(*nodeState) float64) float64 {
+	var values []float64
+	for _, id := range node.share.peerIDs {
+		if peer := p.nodes[id]; peer.isFit() && getValue(peer) > 0 {
+			values = append(values, getValue(peer))
+		}
+	}
+	if slices.Sort(values); len(values) == 0 {
+		return 0
+	}
+	return values[(len(values)-1)/2]
+}
+
+func getLatency(node *nodeState) float64 { return node.load.latency }
+
+func getMeanUtilization(node *nodeState) float64 { return node.share.utilization }
+
+func getSaturationFactor(node *nodeState) float64 {
+	if node.load.isSaturated() || node.share.utilization > placement.FullUtilization {
+		return saturationFactor
+	}
+	return 1
+}
+
+// getStealFactor predicts by how much the host delays a node's requests, because both their work and that of the requests
+// before them take longer. The stolen share of the time in which the cores have work is the same for a follower.
+func getStealFactor(node *nodeState) float64 {
+	slowdown := 1 + node.load.stolenUtilization/max(node.load.machineUtilization-node.load.stolenUtilization, watchedUtilization)
+	return slowdown * slowdown
+}
+
+func addToMean(mean, value float64) float64 { return (value + 2*cmp.Or(mean, value)) / 3 }
+
+// trackShares adds the new samples to the evidence.
+func (p *Planner) trackShares() {
+	var sampled []*nodeState
+	for _, node := range p.nodes {
+		share := &node.share
+		switch {
+		case !node.isFit() || !node.load.hasSample || len(share.peerIDs) == 0:
+			*share = shareState{peerIDs: share.peerIDs}
+		case share.hasNewSample && !share.isSettling:
+			utilization := node.load.utilization
+			if !p.sumLoads(share.peerIDs).sharesCores {
+				utilization = max(utilization, node.load.machineUtilization)
+			}
+			utilization = idleUtilization + (1-idleUtilization)*min(utilization, 1)
+			share.utilization, sampled = addToMean(share.utilization, utilization), append(sampled, node)
+		}
+		share.isSettling, share.hasNewSample = share.isSettling && !share.hasNewSample, false
+	}
+	for _, node := range sampled {
+		share, peerSaturation := &node.share, p.findPeerMedian(node, getSaturationFactor)
+		ratio := getSaturationFactor(node) / peerSaturation
+		if latency := node.load.latency; latency > 0 {
+			ratio *= (latency + latencyMargin) / (p.findPeerMedian(node, getLatency) + latencyMargin)
+		}
+		if peerSaturation == 1 {
+			ratio = max(ratio, getStealFactor(node)/p.findPeerMedian(node, getStealFactor))
+		}
+		maxIncrease := maxExcess / minLagSampleCount
+		if node.load.isOverloaded() {
+			maxIncrease *= 2
+		}
+		share.latencyRatio = addToMean(share.latencyRatio, min(ratio, maxLagFactor))
+		if share.excess = min(max(share.excess+min(math.Log2(ratio/toleratedRatio), maxIncrease), 0), maxExcess); share.excess == 0 {
+			share.moveCount = 0
+		}
+		switch {
+		case share.excess > maxExcess/4 || share.utilization >= spareShare*p.findPeerMedian(node, getMeanUtilization):
+			share.spareCount = max(share.spareCount-2, 0)
+		case peerSaturation > 1:
+			share.spareCount = min(share.spareCount+urgentSpareWeight, maxSpareCount)
+		default:
+			share.spareCount = min(share.spareCount+1, maxSpareCount)
+		}
+	}
+}
+
+// estimateUtilization returns the share of its capacity that a node with a sample uses.
+func (p *Planner) estimateUtilization(node *nodeState) float64 {
+	share, peerUtilization := &node.share, p.findPeerMedian(node, getMeanUtilization)
+	if !share.isLagging() {
+		return share.utilization
+	}
+	factor := max(1/peerUtilization, math.Pow(minLagFactor, math.Exp2(float64(share.moveCount))))
+	if !node.load.isOverloaded() && peerUtilization < fullMachineUtilization {
+		// A queue shows only that the capacity is exceeded. Without one, the latency shows the node's speed.
+		factor = max(factor, share.latencyRatio)
+	}
+	return max(share.utilization, peerUtilization*min(factor, maxLagFactor))
+}
+
+// proposeShares replaces the elements of shards whose preferred leader should change, and reports whether there are any.
+func (p *Planner) proposeShares(shards []*nodev1.Placement, now time.Time) (hasChanged bool) {
+	if now.Sub(p.sharesChangedAt) < shareInterval {
+		return false
+	}
+	leaderIDs := p.adoptSuccessors()
+	if len(leaderIDs) == 0 {
+		leaderIDs = p.divideLeaders(now)
+	}
+	if len(leaderIDs) == 0 {
+		return false
+	}
+	for _, state := range p.copysets {
+		if slices.ContainsFunc(state.ShardIDs, func(id uint32) bool { return leaderIDs[id] != 0 }) {
+			// All are pinned, or the balance by count would move the others instead.
+			for _, id := range state.ShardIDs {
+				shards[id] = placement.ReplaceLeader(shards[id], cmp.Or(leaderIDs[id], shards[id].NodeIds[0]), true)
+			}
+		}
+	}
+	p.sharesChangedAt = now
+	p.requestLeaders()
+	return true
+}
+
+// requestLeaders schedules a poll with replicas for when the transfers that begin now have ended.
+func (p *Planner) requestLeaders() { p.nextFullRound = min(p.nextFullRound, p.round+2) }
+
+// adoptSuccessors returns, by shard ID, the fit nodes that lead for a slow one. That node would otherwise
+// get its whole share back once it looks normal as a follower. It now gains leaders only while it is underused.
+func (p *Planner) adoptSuccessors() (leaderIDs map[uint32]uint32) {
+	leaderIDs = make(map[uint32]uint32)
+	for _, state := range p.copysets {
+		for _, id := range state.ShardIDs {
+			nodeIDs, leaderID := p.plan.Topology.Shards[id].NodeIds, p.shards[id].leaderID
+			switch {
+			case state.IsConcentrated || p.nodes[nodeIDs[0]].status.GetSlowReason() == "" || p.plan.Targets[id] != nil:
+			case slices.Contains(nodeIDs, leaderID) && p.nodes[leaderID].isFit():
+				leaderIDs[id] = leaderID
+			default:
+				p.requestLeaders()
+			}
+		}
+	}
+	return leaderIDs
+}
+
+// divideLeaders returns the new leaders by shard ID, and discards the evidence that has led to them.
+func (p *Planner) divideLeaders(now time.Time) (leaderIDs map[uint32]uint32) {
+	if !slices.ContainsFunc(p.plan.Topology.Nodes, func(node *nodev1.NodeDescriptor) bool {
+		return p.nodes[node.Id].share.isLagging() || p.nodes[node.Id].share.isUnderused()
+	}) {
+		return nil
+	}
+	nodes, movable := p.describeShares(now)
+	leaderIDs = placement.DivideLeaders(nodes, movable)
+	for _, shard := range movable {
+		if targetID := leaderIDs[shard.ShardID]; targetID != 0 {
+			if source := &p.nodes[shard.LeaderID].share; source.isLagging() {
+				source.moveCount++
+			}
+			p.shards[shard.ShardID].leaderMovedAt = now
+			p.restartShares([]uint32{shard.LeaderID, targetID})
+		}
+	}
+	return leaderIDs
+}
+
+// describeShares returns the arguments of placement.DivideLeaders. A capacity follows from the shards that a node
+// leads, and its load from those that it should lead, so transfers that are still pending cause no further moves.
+func (p *Planner) describeShares(now time.Time) (nodes map[uint32]*placement.LeaderNode, movable []placement.LedShard) {
+	rates := p.sumShardRates()
+	ledLoads, plannedLoads := make(map[uint32]float64), make(map[uint32]float64)
+	for _, state := range p.copysets {
+		var totalRate float64
+		for _, id := range state.ShardIDs {
+			totalRate += rates[id]
+		}
+		for _, id := range state.ShardIDs {
+			// The shards of a stalled node have a low rate, although their clients send as much as to the others.
+			placed, weight := p.plan.Topology.Shards[id], 1+max(rates[id], totalRate/float64(4*len(state.ShardIDs)))
+			for _, nodeID := range placed.NodeIds {
+				followerLoad := followerCost * weight / float64(len(placed.NodeIds))
+				ledLoads[nodeID], plannedLoads[nodeID] = ledLoads[nodeID]+followerLoad, plannedLoads[nodeID]+followerLoad
+			}
+			leaderID := placed.NodeIds[0]
+			if !p.nodes[leaderID].isFit() {
+				leaderID = p.shards[id].leaderID
+			}
+			ledLoads[p.shards[id].leaderID] += weight
+			if plannedLoads[leaderID] += weight; !state.IsConcentrated && p.plan.Targets[id] == nil && now.Sub(p.shards[id].leaderMovedAt) >= minLeaderTime {
+				movable = append(movable, placement.LedShard{ShardID: id, LeaderID: leaderID, NodeIDs: placed.NodeIds, Weight: weight})
+			}
+		}
+	}
+	nodes = make(map[uint32]*placement.LeaderNode)
+	for id, node := range p.nodes {
+		if node.share.utilization > 0 {
+			nodes[id] = &placement.LeaderNode{
+				Load: plannedLoads[id], Capacity: ledLoads[id] / p.estimateUtilization(node),
+				MustYield: node.share.isLagging(), MustGain: node.share.isUnderused(), MayGain: node.share.excess <= maxExcess/4,
+				IsOverloaded: node.load.isOverloaded(),
+			}
+		}
+	}
+	return nodes, movable
+}
