@@ -72,7 +72,7 @@ func (w *worker) updateHealth(summary *tickSummary) {
 	w.updateMajority(summary.followsWithoutMajority)
 	w.missesVoter.Store(summary.missesVoter)
 	w.health.LedDataShardCount.Store(uint32(summary.ledDataShardCount))
-	w.health.LeadsMostShards.Store(2*summary.ledDataShardCount > len(w.replicas))
+	w.health.FollowsMostShards.Store(2*summary.ledDataShardCount <= len(w.replicas))
 	w.health.IsThrottled.Store(w.isLogThrottled() || w.flusher.total.exceedsPercent(w.flusher.totalLimit, throttledPercent))
 	if !w.store.health.IsNetworkUnstable() {
 		return

@@ -178,7 +178,7 @@ func (s *sampler) compareLatencies() (report latencyReport, peerReports []latenc
 	load := ownLoad{coreUtilization: s.sample.coreUtilization, sendRate: s.sample.sendRate, hasBacklog: s.saturation.backlogTime > 0 || s.sample.hasBacklog()}
 	for _, w := range s.Workers {
 		load.loopDelay = max(load.loopDelay, w.loopDelay.finishSample())
-		load.leadsMostShards = load.leadsMostShards || w.LeadsMostShards.Load()
+		load.mayStarve = load.mayStarve || w.FollowsMostShards.Load() && (w.LedDataShardCount.Load() > 0 || s.slowness.reason != "")
 	}
 	outlier := describeOutlier(&report, peerReports, load)
 	if outlier != "" && s.throttledTime > maxThrottledTime {

@@ -79,9 +79,11 @@ type latencyReport struct {
 // ownLoad is the load that can explain a node's latencies. That is no fault, because it would move with the leadership.
 type ownLoad struct {
 	// loopDelay is the mean wait for the slowest worker.
-	loopDelay                   time.Duration
-	coreUtilization, sendRate   float64
-	hasBacklog, leadsMostShards bool
+	loopDelay                 time.Duration
+	coreUtilization, sendRate float64
+	hasBacklog                bool
+	// mayStarve is set if a worker leads some shards and follows most, or has handed those over.
+	mayStarve bool
 }
 
 func (l ownLoad) explainsLatency(kind latencyKind) bool {
@@ -94,8 +96,8 @@ func (l ownLoad) explainsLatency(kind latencyKind) bool {
 		// A ping waits behind the batches that precede it.
 		return l.hasBacklog || l.sendRate > bulkSendRate
 	case throttlingLatency:
-		// Otherwise the entries of other leaders take the room that each flush frees, so its own writes would starve.
-		return l.leadsMostShards
+		// A follower takes entries beyond the limit at which a leader stops, so they use the room that each flush frees.
+		return !l.mayStarve
 	default:
 		// The read latency has no wait in a queue.
 		return false

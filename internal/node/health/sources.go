@@ -20,8 +20,8 @@ type Worker struct {
 	CallCount atomic.Uint64
 	// HasShards is set if the topology places a shard on the worker, and KnowsLeader if any replica has a leader.
 	HasShards, KnowsLeader atomic.Bool
-	// IsThrottled is set while a limit that all its replicas share stops proposals. LeadsMostShards is set if over half of them lead.
-	IsThrottled, LeadsMostShards atomic.Bool
+	// IsThrottled is set while a limit that all its replicas share stops proposals. FollowsMostShards is set unless over half of them lead.
+	IsThrottled, FollowsMostShards atomic.Bool
 	// LedDataShardCount omits the metadata group.
 	LedDataShardCount atomic.Uint32
 

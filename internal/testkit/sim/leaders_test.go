@@ -32,15 +32,19 @@ func (c *simCores) getBusyTime() time.Duration {
 	return c.busyTime
 }
 
+func (c *simCores) setSaturated(isSaturated bool) {
+	c.getBusyTime()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.saturatedSince = (time.Time{}); isSaturated {
+		c.saturatedSince = time.Now()
+	}
+}
+
 func (s *simulation) setSaturated(isSaturated bool) {
 	s.logEvent("all cores are saturated: %t", isSaturated)
 	for _, machine := range s.nodes {
-		machine.cores.getBusyTime()
-		machine.cores.mutex.Lock()
-		if machine.cores.saturatedSince = (time.Time{}); isSaturated {
-			machine.cores.saturatedSince = time.Now()
-		}
-		machine.cores.mutex.Unlock()
+		machine.cores.setSaturated(isSaturated)
 	}
 }
 
@@ -220,6 +224,9 @@ func TestSaturatedCopyset_LeavesAHotShardAloneOnItsNode(t *testing.T) {
 		s.setSaturated(true)
 		s.waitUntil(recoveryTimeout, "a node that leads only the hot shard", func() error {
 			leaders := s.waitUntilBalanced().leaders[1:]
+			for _, machine := range s.nodes {
+				machine.cores.setSaturated(machine == leaders[0])
+			}
 			if slices.Contains(leaders[1:], leaders[0]) {
 				return fmt.Errorf("the data shards have the leaders %v", getHosts(leaders...))
 			}
