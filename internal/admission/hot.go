@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"iter"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -14,13 +15,13 @@ const (
 	minHotSampleCount = hotSampleCount / 8
 )
 
-// slotSample stands for writeCount writes.
-type slotSample struct {
-	slot       uint16
-	writeCount float64
+// sampleSum has count samples, which stand for writeCount writes. The last one was the lastNumber-th of all.
+type sampleSum struct {
+	count, lastNumber int
+	writeCount        float64
 }
 
-// HotSlot finds the slot for which most of a node's writes in progress wait, on whichever node. Its writes have a Controller
+// HotSlot finds the slot in which most of a node's writes in progress have a key. Its writes have a Controller
 // of their own, so a saturated account neither uses up the limit of other keys nor makes clients shed them. The zero value is usable.
 type HotSlot struct {
 	// Controller admits the writes of the hot slot.
@@ -28,8 +29,9 @@ type HotSlot struct {
 	// slot is 0, or 1 more than the hot slot.
 	slot atomic.Uint32
 
-	mutex   sync.Mutex
-	samples []slotSample
+	mutex         sync.Mutex
+	total         sampleSum
+	samplesBySlot map[uint16]sampleSum
 }
 
 // GetSlot returns the hot slot, if there is one.
@@ -38,57 +40,47 @@ func (h *HotSlot) GetSlot() (slot uint16, isHot bool) {
 	return uint16(stored - 1), stored != 0
 }
 
-// RecordWrite takes a finished write, and the slot for which it has waited. others admits the writes of all other slots.
-func (h *HotSlot) RecordWrite(slot uint16, latency time.Duration, others *Controller) {
-	if rand.N(hotSampleLatency) < latency {
-		h.addSample(slotSample{slot, max(float64(hotSampleLatency)/float64(latency), 1)}, others)
-	}
-}
-
-func (h *HotSlot) addSample(sample slotSample, others *Controller) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if h.samples = append(h.samples, sample); len(h.samples) < hotSampleCount {
+// RecordWrite takes a finished write, and the slots of its keys. others admits the writes without the hot slot.
+func (h *HotSlot) RecordWrite(slots iter.Seq[uint16], latency time.Duration, others *Controller) {
+	if rand.N(hotSampleLatency) >= latency {
 		return
 	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.samplesBySlot == nil {
+		h.samplesBySlot = map[uint16]sampleSum{}
+	}
+	writeCount := max(float64(hotSampleLatency)/float64(latency), 1)
+	h.total = sampleSum{count: h.total.count + 1, writeCount: h.total.writeCount + writeCount}
+	for slot := range slots {
+		if sum := h.samplesBySlot[slot]; sum.lastNumber != h.total.count {
+			h.samplesBySlot[slot] = sampleSum{sum.count + 1, h.total.count, sum.writeCount + writeCount}
+		}
+	}
+	if h.total.count == hotSampleCount {
+		h.selectSlot(others)
+		h.total = sampleSum{}
+		clear(h.samplesBySlot)
+	}
+}
+
+// selectSlot keeps the current slot unless another has more samples, because the same transactions can have both.
+func (h *HotSlot) selectSlot(others *Controller) {
 	current, isHot := h.GetSlot()
-	candidate := findMajority(h.samples)
-	currentCount, _ := countSamples(h.samples, current)
-	switch candidateCount, writeShare := countSamples(h.samples, candidate); {
+	candidate := current
+	for slot, sum := range h.samplesBySlot {
+		if sum.count > h.samplesBySlot[candidate].count {
+			candidate = slot
+		}
+	}
+	switch sum := h.samplesBySlot[candidate]; {
 	case h.Controller.IsLimiting():
 		// While clients shed a slot, its samples do not show its demand.
-	case 2*candidateCount > hotSampleCount:
+	case 2*sum.count > hotSampleCount:
 		if h.slot.Swap(uint32(candidate)+1) != uint32(candidate)+1 {
-			h.Controller.adoptWrites(others, writeShare)
+			h.Controller.adoptWrites(others, sum.writeCount/h.total.writeCount)
 		}
-	case isHot && currentCount < minHotSampleCount:
+	case isHot && h.samplesBySlot[current].count < minHotSampleCount:
 		h.slot.Store(0)
 	}
-	h.samples = h.samples[:0]
-}
-
-// findMajority returns the slot that over half of samples have, if there is one. It is Boyer and Moore's vote.
-func findMajority(samples []slotSample) (candidate uint16) {
-	lead := 0
-	for _, sample := range samples {
-		switch {
-		case lead == 0:
-			candidate, lead = sample.slot, 1
-		case sample.slot == candidate:
-			lead++
-		default:
-			lead--
-		}
-	}
-	return candidate
-}
-
-func countSamples(samples []slotSample, slot uint16) (count int, writeShare float64) {
-	var slotWriteCount, totalWriteCount float64
-	for _, sample := range samples {
-		if totalWriteCount += sample.writeCount; sample.slot == slot {
-			count, slotWriteCount = count+1, slotWriteCount+sample.writeCount
-		}
-	}
-	return count, slotWriteCount / totalWriteCount
 }

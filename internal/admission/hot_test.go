@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,7 +27,9 @@ func TestHotSlot_FollowsTheSlotWithMostWaitingWrites(t *testing.T) {
 			if rand.N(100) < step.sharePercent {
 				slot, latency = step.slot, step.latency
 			}
-			hot.RecordWrite(slot, latency, &others)
+			// The other keys of a transaction are in any slots, and may share one.
+			first, last := uint16(100+rand.N(60_000)), uint16(100+rand.N(60_000))
+			hot.RecordWrite(slices.Values([]uint16{first, slot, first, last}), latency, &others)
 		}
 		slot, isHot := hot.GetSlot()
 		require.Equal(t, step.isHotExpected, isHot && slot == step.slot, "%+v", step)

@@ -3,6 +3,7 @@ package request
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"math"
 	"slices"
 	"strings"
@@ -106,6 +107,17 @@ func GetPayloadSize(request *onelogv1.Request) int {
 		size += len(operation.Key) + len(operation.Value) + len(operation.ExpectedValue) + len(operation.OnExpiry) + 8*len(operation.ExpectedVersions)
 	}
 	return size
+}
+
+// ListSlots yields the slot of each operation of request.
+func ListSlots(request *onelogv1.Request) iter.Seq[uint16] {
+	return func(yield func(uint16) bool) {
+		for _, operation := range request.Operations {
+			if !yield(keyspace.GetSlot(operation.Key)) {
+				return
+			}
+		}
+	}
 }
 
 // HasSlot reports whether any operation of request has a key in slot.

@@ -54,8 +54,7 @@ type exchange struct {
 	isCounted, isRead, isWaiting bool
 	countedShard                 uint32
 	payloadSize                  int32
-	// waitedSlot is slot, or that of the part of a transaction that has waited for participantDelay.
-	waitedSlot       uint16
+	// participantDelay is the longest wait of a part of the transaction.
 	participantDelay time.Duration
 	retryDeadline
 }

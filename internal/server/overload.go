@@ -77,7 +77,7 @@ func (c *caller) getSocketDelay(transitDelay time.Duration) time.Duration {
 
 func (e *exchange) classifyRequest() {
 	slot, hasHotSlot := e.batch.server.controllers.hot.GetSlot()
-	e.isRead, e.payloadSize, e.waitedSlot = request.IsRead(e.message), int32(request.GetPayloadSize(e.message)), e.slot
+	e.isRead, e.payloadSize = request.IsRead(e.message), int32(request.GetPayloadSize(e.message))
 	e.isHot = hasHotSlot && !e.isRead && request.HasSlot(e.message, slot)
 }
 
@@ -169,9 +169,7 @@ func (e *exchange) ObserveLongWait() {
 }
 
 // ObserveParticipantQueue implements shard.QueueObserver.
-func (e *exchange) ObserveParticipantQueue(slot uint16, delay time.Duration) {
-	e.waitedSlot, e.participantDelay = slot, delay
-}
+func (e *exchange) ObserveParticipantQueue(delay time.Duration) { e.participantDelay = delay }
 
 // IsShortOfMemory implements shard.MemoryHolder.
 func (e *exchange) IsShortOfMemory() bool { return e.batch.connection.memory.Requests.IsHalfFull() }
@@ -186,7 +184,7 @@ func (e *exchange) finishCount(result admission.Result) {
 	e.isCounted, finished.ParticipantDelay = false, e.participantDelay
 	controller.FinishRequest(finished, result, e.batch.readAt, now)
 	if !e.isRead && result != admission.ResultRedirected {
-		s.controllers.hot.RecordWrite(e.waitedSlot, now-e.batch.readAt+e.batch.socketDelay, &s.controllers.shared)
+		s.controllers.hot.RecordWrite(request.ListSlots(e.message), now-e.batch.readAt+e.batch.socketDelay, &s.controllers.shared)
 	}
 }
 

@@ -25,8 +25,8 @@ type WaitObserver interface {
 // QueueObserver is a Sink that admits its tasks by their queues.
 type QueueObserver interface {
 	// ObserveParticipantQueue precedes Reply at most once, on the same goroutine. delay is the longest
-	// wait that a participant of the task's transaction has reported, for the part with slot.
-	ObserveParticipantQueue(slot uint16, delay time.Duration)
+	// wait that a participant of the task's transaction has reported.
+	ObserveParticipantQueue(delay time.Duration)
 }
 
 // transactionHost implements txn.Host, and keeps those methods from the shard's callers.
@@ -195,10 +195,9 @@ func (s *Shard) measureQueueDelay(task *Task) {
 func (t *Task) reportQueueDelay(response *onelogv1.Response) {
 	if t.AsksForVote() && response.Error.GetReason() != request.ReasonKeyLocked {
 		response.QueueDelayMs = t.queueDelayMs
-	} else if t.Transaction != nil && t.Transaction.LongestQueue.DelayMs != 0 {
+	} else if t.Transaction != nil && t.Transaction.QueueDelayMs != 0 {
 		if observer, ok := t.Sink.(QueueObserver); ok {
-			queue := t.Transaction.LongestQueue
-			observer.ObserveParticipantQueue(queue.Slot, time.Duration(queue.DelayMs)*time.Millisecond)
+			observer.ObserveParticipantQueue(time.Duration(t.Transaction.QueueDelayMs) * time.Millisecond)
 		}
 	}
 }

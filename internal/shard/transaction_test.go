@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/consensus"
-	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/txn"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -131,12 +130,10 @@ func (h *testHost) GetPeer(uint32) txn.Peer { return h.peer }
 
 type queueObserver struct {
 	countingObserver
-	queue txn.QueueDelay
+	delay time.Duration
 }
 
-func (o *queueObserver) ObserveParticipantQueue(slot uint16, delay time.Duration) {
-	o.queue = txn.QueueDelay{Slot: slot, DelayMs: uint32(delay.Milliseconds())}
-}
+func (o *queueObserver) ObserveParticipantQueue(delay time.Duration) { o.delay = delay }
 
 func TestTransaction_RemainsLoadWhileItsParticipantAnswersOtherCalls(t *testing.T) {
 	for isAnswering, expectedWaitCount := range map[bool]int{true: 0, false: 1} {
@@ -161,7 +158,7 @@ func TestTransaction_RemainsLoadWhileItsParticipantAnswersOtherCalls(t *testing.
 		leader.ResumeCall(&host.calls[0], &onelogv1.Response{Outcome: request.Applied, IntentId: 1, QueueDelayMs: 190})
 		g.runUntilIdle(connectAll)
 		require.Equal(t, request.Applied, host.responsesByTask[task].GetOutcome())
-		require.Equal(t, txn.QueueDelay{Slot: keyspace.GetSlot(remote.Key), DelayMs: 190}, observer.queue)
+		require.Equal(t, 190*time.Millisecond, observer.delay)
 	}
 }
 

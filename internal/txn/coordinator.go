@@ -147,9 +147,7 @@ func (c *Coordinator) handleVote(t *Transaction, p *part, attemptID uint64, vote
 		c.abortPart(t, p, attemptID, vote.IntentId)
 	}
 	if isCurrent {
-		if p.isAwaited = false; vote.QueueDelayMs > t.LongestQueue.DelayMs {
-			t.LongestQueue = QueueDelay{p.slot, vote.QueueDelayMs}
-		}
+		p.isAwaited, t.QueueDelayMs = false, max(t.QueueDelayMs, vote.QueueDelayMs)
 	}
 	switch requiredSize := vote.Error.GetRequiredResultSize(); {
 	case !isCurrent:

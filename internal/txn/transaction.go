@@ -30,12 +30,6 @@ type Peer struct {
 	IsSilent, IsOverloaded bool
 }
 
-// QueueDelay is the wait of a part in its shard.
-type QueueDelay struct {
-	Slot    uint16
-	DelayMs uint32
-}
-
 // phase is the progress of a transaction's current attempt.
 type phase uint8
 
@@ -93,8 +87,8 @@ type Transaction struct {
 	Priority uint64
 	// Origin is set before each attempt, for its prepares. It may be nil.
 	Origin []byte
-	// LongestQueue is the highest delay that a vote has reported, in any attempt.
-	LongestQueue QueueDelay
+	// QueueDelayMs is the highest that a vote has reported, in any attempt.
+	QueueDelayMs uint32
 	// IsLarge is set if the parts together may exceed a budget for calls.
 	IsLarge  bool
 	homeSlot uint16
