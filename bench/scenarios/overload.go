@@ -106,6 +106,7 @@ func runSharedAccount(r *run) {
 	report := r.finishSideLoad(other)
 	during := report.GetPhase(phaseFault)
 	r.addSlowdownTarget("other_keys", report.GetPhase(phaseBefore).WriteLatency, during.WriteLatency, otherKeysLimit)
+	r.addFigure("other_keys_p50_ms", during.WriteLatency.P50)
 	r.addUpperTarget("other_keys_error_count", float64(during.ErrorCount), 0)
 }
 
