@@ -15,6 +15,16 @@ var admissionMutations = []mutation{
 		tests:        []testName{{"internal/router", "TestDo_ServesOtherKeysOfTheShardOfAHotKey"}},
 	},
 	{
+		name:         "prepare_waits_until_its_caller_has_left",
+		replacements: []replacement{{"internal/shard/transaction.go", "int64(step.TimeoutMs/2)", "int64(step.TimeoutMs)"}},
+		tests:        []testName{{"internal/shard", "TestPrepare_ReportsItsWaitInTheBacklogAndIsRefusedAfterHalfOfItsCallersTimeout"}},
+	},
+	{
+		name:         "wait_for_a_live_participant_is_no_load",
+		replacements: []replacement{{"internal/shard/transaction.go", " && t.AwaitsShard(s.hasStoppedAnswering)", ""}},
+		tests:        []testName{{"internal/shard", "TestTransaction_RemainsLoadWhileItsParticipantAnswersOtherCalls"}},
+	},
+	{
 		name:         "bulk_writes_do_not_yield",
 		replacements: []replacement{{"internal/server/overload.go", "s.controllers.bulk.recordForeground(now)", ""}},
 		tests:        []testName{{"internal/server", "TestBulkWrites_YieldToOtherRequests"}},
