@@ -24,6 +24,7 @@ func (c *Client) requestRefresh() {
 }
 
 func (c *Client) refreshRouting(ctx context.Context) {
+	hasFailed := false
 	for pause := minRefreshPause; ; pause = min(2*pause, maxRefreshPause) {
 		waitStart, version := time.Now(), c.router.GetRoutingVersion()
 		select {
@@ -34,8 +35,8 @@ func (c *Client) refreshRouting(ctx context.Context) {
 		}
 		isRepeat := time.Since(waitStart) < pause
 		// After a failure the current routing stays, and requests report errors.
-		routing, err := c.fetchRouting(ctx, isRepeat && pause > minRefreshPause)
-		if err == nil {
+		routing, err := c.fetchRouting(ctx, isRepeat && pause > minRefreshPause, hasFailed)
+		if hasFailed = err != nil; !hasFailed {
 			c.router.SetRouting(routing)
 		}
 		if !isRepeat || err != nil || routing.Tentative || c.router.GetRoutingVersion() != version {
@@ -48,13 +49,24 @@ func (c *Client) refreshRouting(ctx context.Context) {
 }
 
 // fetchRouting uses an open connection, unless isSuspect: its node may be cut off from the cluster.
-func (c *Client) fetchRouting(ctx context.Context, isSuspect bool) (*onelogv1.Routing, error) {
+// After a failure at all addresses, each repeat asks only one endpoint and one node, so that an outage costs the same in any cluster.
+func (c *Client) fetchRouting(ctx context.Context, isSuspect, hasFailed bool) (*onelogv1.Routing, error) {
 	if !isSuspect {
 		if routing := c.router.FetchRouting(ctx); routing != nil {
 			return routing, nil
 		}
 	}
-	addresses := append(c.router.GetAddresses(), c.endpoints...)
+	nodes, endpoints := c.router.GetAddresses(), c.endpoints
+	if hasFailed {
+		nodes, endpoints = sampleAddress(nodes), sampleAddress(endpoints)
+	}
+	addresses := slices.Concat(nodes, endpoints)
 	slices.Sort(addresses)
 	return c.finder.FetchRouting(ctx, slices.Compact(addresses), c.router.GetRoutingVersion())
+}
+
+// sampleAddress returns one random element, or none if addresses is empty.
+func sampleAddress(addresses []string) []string {
+	index := rand.N(max(len(addresses), 1))
+	return addresses[index:min(index+1, len(addresses))]
 }

@@ -79,6 +79,9 @@ func (c *connection) serveStream(ctx context.Context) error {
 		return err
 	}
 	c.silenceTimer.Stop()
+	if l.hasFailedDial {
+		l.router.redials.releaseLinks()
+	}
 	c.certificateName = certificateName.Load()
 	err = c.handleBatch(first)
 	if err != nil {

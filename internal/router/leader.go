@@ -151,7 +151,7 @@ func (s *shard) withdrawIfSafe(c *call) {
 // successor, so a failover needs no dial. In a spread copyset, each replica already has a connection.
 func (s *shard) keepStandby(now time.Duration) {
 	table := s.router.table.Load()
-	if s.standby != s.leader && (s.standby.isResponsive() || s.standby.isDialing()) && s.standbyVersion == table.version {
+	if s.router.isIsolated.Load() || s.standby != s.leader && (s.standby.isResponsive() || s.standby.isDialing()) && s.standbyVersion == table.version {
 		return
 	}
 	replicas := table.getReplicas(s.id)
@@ -189,7 +189,7 @@ func (s *shard) takeSearchTurn(c *call, now time.Duration) (target *link) {
 		return nil
 	}
 	// A push will end the wait, unless only this client has lost the leader. One of the leader's shards finds that out for all.
-	if s.searchCount > 0 && s.leader != nil && s.pushedTerm != 0 && s.standby.isResponsive() && !s.leader.takeSharedSearchTurn(now) {
+	if s.router.isIsolated.Load() || s.searchCount > 0 && s.leader != nil && s.pushedTerm != 0 && s.standby.isResponsive() && !s.leader.takeSharedSearchTurn(now) {
 		*searchAt = now + maxSearchDelay
 		return nil
 	}

@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/eventloop"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
@@ -28,11 +26,6 @@ const (
 	// silenceTimeout later, its connection is replaced. After a partition, TCP's
 	// retransmission backoff would keep it silent for about as long again.
 	silenceTimeout = 1740 * time.Millisecond
-	// reconnectDelay separates a stream's failure from the next stream. While the node
-	// does not answer, the delay grows to maxReconnectDelay.
-	reconnectDelay, maxReconnectDelay = 100 * time.Millisecond, 800 * time.Millisecond
-	// descriptorDelay follows a dial that failed at the process's limit of open files.
-	descriptorDelay = 2 * time.Second
 	// connectTimeout bounds a dial, and the time between the messages of a draining stream.
 	connectTimeout = 3 * time.Second
 	// handshakeTimeout lasts from the dial to the node's first message. A repeated handshake would only wait behind the others again.
@@ -66,6 +59,8 @@ type link struct {
 	// A reconnection waits for connectionRequest. backoffSkip ends the delay before it.
 	connectionRequest, backoffSkip chan struct{}
 	failure                        atomic.Pointer[error]
+	// hasFailedDial is set if the node never answered on the previous connection. It belongs to the link's goroutine.
+	hasFailedDial bool
 
 	// socket is nil while no event loop serves the link.
 	socket atomic.Pointer[eventloop.Socket]
@@ -229,33 +224,6 @@ func (l *link) skipReconnectBackoff() {
 func (l *link) requestConnection() {
 	if l != nil {
 		wakeup.Signal(l.connectionRequest)
-	}
-}
-
-func (l *link) runStreams() {
-	for backoff := time.Duration(0); ; backoff = min(2*backoff+reconnectDelay, maxReconnectDelay-reconnectDelay) {
-		receivedAt := l.receivedAt.Load()
-		if l.failAttempts(l.runStream()); l.receivedAt.Load() != receivedAt {
-			backoff = 0
-		}
-		delay := reconnectDelay
-		if errors.Is(*l.failure.Load(), syscall.EMFILE) {
-			delay = descriptorDelay
-		}
-		if clock.Sleep(l.ctx, delay) != nil {
-			return
-		}
-		select {
-		case <-time.After(backoff - rand.N(backoff/4+1)):
-		case <-l.backoffSkip:
-		case <-l.ctx.Done():
-			return
-		}
-		select {
-		case <-l.connectionRequest:
-		case <-l.ctx.Done():
-			return
-		}
 	}
 }
 

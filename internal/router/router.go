@@ -94,10 +94,13 @@ type Router struct {
 	sweptTime atomic.Int64
 	// hasConfirmedTime is set once clusterStartMs has come from a ready node.
 	hasConfirmedTime atomic.Bool
+	// isIsolated is set while no link has been usable for maxReconnectDelay: see checkIsolation.
+	isIsolated atomic.Bool
 
 	outstandingBytes atomic.Int64
 	fullMessage      string
 	retryBudget      retryBudget
+	redials          redialQueue
 	// standbyDialAt is the time before which no standby of a responsive leader is dialed.
 	standbyDialAt         atomic.Int64
 	lacksDescriptorsUntil atomic.Int64

@@ -57,6 +57,7 @@ func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt) [
 		l.trigger.Fire()
 	}
 	if !wasUsable && l.isUsable() {
+		l.router.isIsolated.Store(false)
 		l.router.requestSweep(now)
 	}
 

@@ -59,8 +59,8 @@ func (r *Router) skipVisit(active activeShard, now time.Duration) (isQuiet bool)
 func (l *link) checkAnswers(standby *link, waited, now time.Duration) {
 	if waited >= l.getPingDelay() || l.pingedAt.Load() != 0 {
 		l.checkLiveness(now)
-		// If the standby has failed too, no push would come.
-		if l.pingedAt.Load() != 0 {
+		// If the standby has failed too, no push would come. A node that is only slow answers before the next sweep.
+		if l.getPingAge() > 0 {
 			standby.checkLiveness(now)
 		}
 	}
@@ -153,7 +153,7 @@ func (r *Router) runSweeps() {
 	defer r.sweepTimer.Stop()
 	var shards []activeShard
 	var links []*link
-	for sweptAt := time.Duration(0); ; {
+	for sweptAt, checkedAt := time.Duration(0), time.Duration(0); ; {
 		select {
 		case <-r.sweepTimer.C:
 		case <-r.ctx.Done():
@@ -169,6 +169,10 @@ func (r *Router) runSweeps() {
 		r.mutex.Unlock()
 
 		links = slices.DeleteFunc(links, func(l *link) bool { return l.sweepLink(now) })
+		if now-checkedAt >= redialInterval {
+			checkedAt = now
+			r.checkIsolation(now)
+		}
 		remaining := shards[:0]
 		for _, active := range shards {
 			isQuiet := r.skipVisit(active, now)
@@ -187,6 +191,22 @@ func (r *Router) runSweeps() {
 		}
 		r.mutex.Unlock()
 	}
+}
+
+// checkIsolation asks for connections and routing once, in place of the searches of all shards, which have no node to ask.
+func (r *Router) checkIsolation(now time.Duration) {
+	links := r.table.Load().links
+	for _, l := range links {
+		if l.getDowntime(now) < maxReconnectDelay {
+			r.isIsolated.Store(false)
+			return
+		}
+	}
+	r.isIsolated.Store(true)
+	for _, l := range links {
+		l.requestConnection()
+	}
+	r.reportStaleRouting()
 }
 
 // sweepShard ends expired calls, dispatches waiting ones and checks the links of slow ones. active is zero if no call remains.
