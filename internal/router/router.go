@@ -16,6 +16,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -97,10 +98,12 @@ type Router struct {
 	// isIsolated is set while no link has been usable for maxReconnectDelay: see checkIsolation.
 	isIsolated atomic.Bool
 
-	outstandingBytes atomic.Int64
-	fullMessage      string
-	retryBudget      retryBudget
-	redials          redialQueue
+	// outstandingBytes omits less than a unit of each shard, and so less than 1/32 of Config.MaxOutstandingBytes.
+	outstandingBytes     atomic.Int64
+	outstandingUnitShift int
+	fullMessage          string
+	retryBudget          retryBudget
+	redials              redialQueue
 	// standbyDialAt is the time before which no standby of a responsive leader is dialed.
 	standbyDialAt         atomic.Int64
 	lacksDescriptorsUntil atomic.Int64
@@ -126,6 +129,7 @@ func New(config Config, routing *onelogv1.Routing) *Router {
 		sweepTimer:  time.NewTimer(0),
 		fullMessage: fmt.Sprintf("unanswered requests exceed the limit of %d bytes", config.MaxOutstandingBytes),
 	}
+	r.outstandingUnitShift = bits.Len64(uint64(config.MaxOutstandingBytes) / 64 / uint64(len(r.shards)))
 	r.ctx, r.cancel = context.WithCancel(context.Background())
 	r.retryBudget.credit.Store(initialRetryCredit)
 	r.sweptTime.Store(1)

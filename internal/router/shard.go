@@ -118,9 +118,12 @@ func (s *shard) advanceWindow(finished *call) {
 	}
 }
 
+// addOutstandingBytes changes the router's sum only in whole units, because all cores would compete for it at each call.
 func (s *shard) addOutstandingBytes(delta int64) {
-	s.outstandingBytes.Add(delta)
-	s.router.outstandingBytes.Add(delta)
+	total, shift := s.outstandingBytes.Add(delta), s.router.outstandingUnitShift
+	if unitCount := total>>shift - (total-delta)>>shift; unitCount != 0 {
+		s.router.outstandingBytes.Add(unitCount << shift)
+	}
 }
 
 // dispatchCall starts an attempt of a waiting call if there is a node to send it to.

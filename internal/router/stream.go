@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"github.com/dorellpay/onelog/internal/prefetch"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -22,6 +23,13 @@ const clockStep = 24 * time.Hour
 
 // maxRunCount bounds the responses for which a shard's mutex is held at a time.
 const maxRunCount = 64
+
+// From minConcurrentCount responses, a batch is delivered on other goroutines, with up to maxConcurrentCount each. Delivery
+// and callbacks are two thirds of a loop's work, and one loop that does them cannot saturate a leader. See journal/one-client-reads.md.
+const minConcurrentCount, maxConcurrentCount = 64, 512
+
+// prefetchDistance is the number of attempts by which the prefetch of a request precedes its use.
+const prefetchDistance = 4
 
 // receiveBatch passes responses to their shards. answered is a reusable buffer.
 func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt) []attempt {
@@ -67,8 +75,15 @@ func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt) [
 			successCount++
 		}
 	}
-	l.deliverResponses(answered, batch.Responses, now)
 	l.router.retryBudget.addSuccesses(successCount)
+	attempts, responses := answered, batch.Responses
+	for len(attempts) >= minConcurrentCount {
+		count := min(len(attempts), maxConcurrentCount)
+		partAttempts, partResponses := slices.Clone(attempts[:count]), slices.Clone(responses[:count])
+		l.router.group.Go(func() { l.deliverResponses(partAttempts, partResponses, now) })
+		attempts, responses = attempts[count:], responses[count:]
+	}
+	l.deliverResponses(attempts, responses, now)
 	clear(answered)
 	return answered
 }
@@ -79,6 +94,7 @@ func (l *link) deliverResponses(attempts []attempt, responses []*onelogv1.Respon
 		if attempts[start].call == nil {
 			continue
 		}
+		prefetch.LoadAhead(attempts[start:], 2, attempt.prefetchDelivery)
 		target := attempts[start].call.shard
 		for end < min(len(attempts), start+maxRunCount) && attempts[end].call != nil && attempts[end].call.shard == target {
 			end++
@@ -87,11 +103,23 @@ func (l *link) deliverResponses(attempts []attempt, responses []*onelogv1.Respon
 	}
 }
 
+func (a attempt) prefetchDelivery(depth int) {
+	if depth == 0 {
+		prefetch.LoadValue(a.call)
+	} else if a.call != nil {
+		prefetch.LoadValue(a.call.shard)
+	}
+}
+
 // takeBatch marks the first attempts as sent, and moves those that are still current to the front. Later ones can
 // still be withdrawn while the connection is blocked. size bounds the encoded requests of batch.
 func takeBatch(attempts []attempt) (batch []attempt, size int, remaining []attempt) {
 	batch, remaining = attempts[:0], attempts
 	for allowsForwarding := attempts[0].allowsForwarding; len(remaining) > 0; remaining = remaining[1:] {
+		if len(remaining) > prefetchDistance {
+			prefetch.LoadValue(remaining[prefetchDistance].call)
+			prefetch.LoadSlice(remaining[prefetchDistance].encoded)
+		}
 		a := remaining[0]
 		if len(batch) == request.MaxBatchRequestCount || size >= rpc.MaxBatchSize || a.allowsForwarding != allowsForwarding {
 			break
