@@ -40,5 +40,5 @@ func getMachineID() uint64 {
 		return 0
 	}
 	hostName, _ := os.Hostname()
-	return xxhash.Sum64String(fmt.Sprint(bootID, hostName, allowed))
+	return xxhash.Sum64String(fmt.Sprint(string(bootID), hostName, allowed))
 }
