@@ -276,8 +276,6 @@ func getExpiry(key, value []byte, shardTime *shardtime.Time) (expiresAt uint64, 
 	}
 }
 
-func (e *Engine) isLevel0Full(depth uint64) bool { return depth >= uint64(3*e.tuning.Level0Depth) }
-
 // WaitForCapacity precedes StageFlush. It waits until level 0 can take another table, and
 // fails if the disk has no space for the requests. Pebble itself never stalls an ingestion.
 func (e *Engine) WaitForCapacity(ctx context.Context, requests []FlushRequest) error {
@@ -293,7 +291,7 @@ func (e *Engine) WaitForCapacity(ctx context.Context, requests []FlushRequest) e
 	}
 	for hasStalled := false; ; hasStalled = true {
 		e.mutex.Lock()
-		isDeep, changed := e.isLevel0Full(e.stats.Level0Depth), e.statsChanged
+		isDeep, changed := e.stats.Level0Depth >= uint64(3*e.tuning.Level0Depth), e.statsChanged
 		// Without pending maintenance, waiting would not reduce the depth.
 		mustWait := isDeep && !e.scheduler.isIdle.Load()
 		if mustWait && !hasStalled {

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -33,8 +34,8 @@ type scheduler struct {
 	retryWakeup chan struct{}
 	// isIdle is false from a wakeup until no work remains.
 	isIdle atomic.Bool
-	// isLevel0Full is set while level 0 is too deep for another flush.
-	isLevel0Full atomic.Bool
+	// isBehind is set while level 0 is deeper than where the pauses end: see pauseMaintenance.
+	isBehind atomic.Bool
 	// expiryCandidates may need a rewrite.
 	expiryCandidates shardQueue
 }
@@ -59,9 +60,9 @@ func (s *scheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 
 // The scheduler is also the grant of every compaction.
 
-// Started keeps the normal priority while flushes wait for compactions, which other processes could then starve.
+// Started lowers the priority of a compaction or a rewrite, unless maintenance is behind. Other processes could starve it until flushes stall.
 func (s *scheduler) Started() {
-	if !s.isLevel0Full.Load() {
+	if !s.isBehind.Load() {
 		priority.LowerPermanently()
 	}
 }
@@ -124,7 +125,13 @@ func (e *Engine) runMaintenance() {
 		}
 		if s.runningCount.Load() == 0 && s.failure.Load() == nil {
 			if hasRewrite {
-				current, mayCompact = e.continueRewrite(current), true
+				// A goroutine cannot raise its priority again.
+				var chunk sync.WaitGroup
+				chunk.Go(func() {
+					s.Started()
+					current, mayCompact = e.continueRewrite(current), true
+				})
+				chunk.Wait()
 				continue
 			}
 			if len(s.wakeup) == 0 {
