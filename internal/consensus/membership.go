@@ -187,11 +187,15 @@ func (g *Group) isCurrent(m *member) bool {
 
 // takesWrites reports whether a member needs no snapshot, and has space if the shard has. Its lag may be small in either case.
 func (g *Group) takesWrites(m *member) bool {
+	return (m.link == nil || m.Match >= g.log.truncatedIndex) && g.hasSpace(m)
+}
+
+func (g *Group) hasSpace(m *member) bool {
 	if m.link == nil {
 		return !g.space.isLocalNodeLow || g.space.lacksSpace
 	}
 	isLowMinority := g.space.hasLowMember && !g.space.lacksSpace && m.link.GetFlags()&transport.FlagLowOnSpace != 0
-	return m.Match >= g.log.truncatedIndex && !m.exclusion.isActive && !isLowMinority
+	return !m.exclusion.isActive && !isLowMinority
 }
 
 func buildConfState(membership *nodev1.Membership) *raftpb.ConfState {

@@ -25,7 +25,8 @@ type pacing struct {
 }
 
 func (m *member) isBehind() bool {
-	return m.throttled || m.pacing.lagTicks >= maxLagTicks && m.Match < m.pacing.targetIndex
+	// The long cycles of a saturated leader delay its ticks, so the size of the queue counts too.
+	return m.throttled || m.Match < m.pacing.targetIndex && (m.pacing.lagTicks >= maxLagTicks || m.link.IsCongested())
 }
 
 // tickPacing precedes the reset of m.advanced.
@@ -42,6 +43,8 @@ func (m *member) tickPacing(lastIndex uint64) {
 // MustDelayBackgroundWork reports whether a leader is throttled, or has a follower that must catch up first.
 func (g *Group) MustDelayBackgroundWork() bool {
 	return g.leader != nil && (g.IsThrottled() || g.hasMember(func(m *member) bool {
-		return m.isBehind() && m.pacing.blockingTicks < maxBlockingTicks && m.isLive() && !m.receivesSnapshot && g.takesWrites(m)
+		// Match is 0 until a follower answers the first probe of a term, which takes a slow one long.
+		needsSnapshot := m.receivesSnapshot || m.Next <= g.log.truncatedIndex
+		return m.isBehind() && m.pacing.blockingTicks < maxBlockingTicks && m.isLive() && !needsSnapshot && g.hasSpace(m)
 	}))
 }

@@ -91,7 +91,8 @@ func (g *Group) sendAppend(to *member, allowsEmpty bool) bool {
 	if to.Next <= g.log.lastIndex && (to.State != tracker.StateReplicate || !to.Inflights.Full()) {
 		// The windows of all shards that catch up would queue tens of megabytes, which delays every message
 		// to that node, and blocks the workers while the queue grows. One small append keeps each shard going.
-		if to.Next+maxLagEntries >= g.hardState.Commit || !to.link.IsCongested() {
+		// A probe is small too, because each heartbeat response repeats it.
+		if to.State == tracker.StateReplicate && to.Next+maxLagEntries >= g.hardState.Commit || !to.link.IsCongested() {
 			entries = g.readEntries(to.Next, g.log.lastIndex+1, maxAppendBytes)
 		} else if to.Inflights.Count() == 0 {
 			entries = g.readEntries(to.Next, g.log.lastIndex+1, congestedAppendBytes)

@@ -29,6 +29,27 @@ func TestLeader_SendsOneSmallAppendAtATimeOverACongestedLink(t *testing.T) {
 	require.Equal(t, leader.GetLastIndex(), follower.Match)
 }
 
+func TestLeader_RepeatsOnlyASmallProbeOverACongestedLink(t *testing.T) {
+	g := newTestGroup(t, 3)
+	g.startCampaign(1)
+	g.runUntilIdle(connectNodes(1, 2))
+	for range 8 {
+		g.submitOperation(1, strings.Repeat("x", congestedAppendBytes))
+		g.runUntilIdle(connectNodes(1, 2))
+	}
+	g.isCongested = true
+	g.hosts[1].replica.broadcastHeartbeat()
+	probeCount := 0
+	g.runUntilIdle(func(m wire.Message) bool {
+		if m.To == 3 && m.Kind == kindAppend {
+			probeCount++
+			require.Len(t, m.Entries, 1)
+		}
+		return m.Kind != kindAppend
+	})
+	require.Equal(t, 1, probeCount)
+}
+
 func TestLeader_TakesTheAnswerToAnEarlierTermForNoAcknowledgement(t *testing.T) {
 	g := newTestGroup(t, 3)
 	g.startCampaign(1)

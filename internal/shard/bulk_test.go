@@ -83,3 +83,16 @@ func TestBulkWrite_IsRedirectedWhenTheLeadershipEnds(t *testing.T) {
 		require.Zero(t, g.hosts[1].replica.GetTaskCount())
 	})
 }
+
+func TestBulkWrite_WaitsForAFollowerThatHasNotAnsweredTheFirstProbe(t *testing.T) {
+	g, leader := newLedGroup(t)
+	leader.Deactivate()
+	leader.Activate()
+	g.tickLeaderFor(2*time.Second, connectNodes(1, 2))
+	require.True(t, leader.IsReadyLeader())
+	g.submitBulkWrite(0)
+	g.tickLeaderFor(time.Second, connectNodes(1, 2))
+	require.Empty(t, g.hosts[1].responses)
+	g.tickLeaderFor(time.Second, connectAll)
+	g.requireResponse(request.Applied)
+}
