@@ -43,7 +43,7 @@ func TestLeader_RepeatsOnlyASmallProbeOverACongestedLink(t *testing.T) {
 	g.runUntilIdle(func(m wire.Message) bool {
 		if m.To == 3 && m.Kind == kindAppend {
 			probeCount++
-			require.Len(t, m.Entries, 1)
+			require.Less(t, sumEntrySizes(m.Entries), 2*congestedAppendBytes)
 		}
 		return m.Kind != kindAppend
 	})
