@@ -48,7 +48,7 @@ The first table is from a host with much other work, so only its CPU times count
 | Earlier isolation, a pause of 50 instead of 100 µs per message, and 200 µs under a backlog | 100,000 offered | 100,000 | 7.9 | 15.6 |
 | The same version | 8,192 in flight | 159,000 | 17 | 209 |
 
-The two versions ran on different hosts, and the second has other changes to the log and the evaluation too. So only direct calls and the isolation have a gain of their own.
+[Paced batches](paced-batches.md) have replaced these pauses. The two versions ran on different hosts, and the second has other changes to the log and the evaluation too. So only direct calls and the isolation have a gain of their own.
 With 10 to 20% of the CPU time stolen, the hot worker is saturated at 100,000, and the p99 is 41 to 514 ms.
 
 | Variant | Result |
