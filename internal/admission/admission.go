@@ -21,8 +21,8 @@ const (
 	minOverloadDelay, maxOverloadDelay = 500 * time.Millisecond, 20 * time.Second
 	// Arrivals of over surgeFactor times those of the last usualTime are a surge.
 	surgeFactor, usualTime = 1.5, 3 * time.Second
-	// A surge is lasting after 1/surgeTimeDivisor of the allowed delay. Until then it may be a leader move beside a pause.
-	surgeTimeDivisor = 24
+	// All growth within 1/burstTimeDivisor of the allowed delay is one burst, such as a leader move or the start of a closed loop.
+	burstTimeDivisor = 32
 )
 
 // period has the sums over one or more samples of a backlog.
@@ -58,10 +58,14 @@ func (d depth) getCount(rate float64) float64 {
 	return float64(d.requestCount) + rate*d.socketDelay.Seconds()
 }
 
+func (d depth) subtractDepth(other depth) depth {
+	return depth{d.requestCount - other.requestCount, d.socketDelay - other.socketDelay}
+}
+
 // growth follows a backlog from the time at which it was last short or steady.
 type growth struct {
 	period
-	// start precedes the period, peak follows the latest rise, and burst is the largest rise.
+	// start precedes the period, peak follows the latest rise, and burst is the largest rise, or the sum of the first ones.
 	start, peak, burst depth
 	riseCount          int
 	// risenAt is the duration at the latest rise.
@@ -71,10 +75,10 @@ type growth struct {
 // detector applies the one rule of admission: a node is overloaded if its backlog keeps growing while it serves requests,
 // and is more than it can expect to drain in time.
 //
-//   - A pause, a burst and a closed loop start at their highest backlog, and so do not keep growing. The largest rise does not count.
+//   - A pause, a burst and a closed loop start at their highest backlog, and so do not keep growing. The largest burst does not count.
 //   - A node that has become slower can regain its usual rate at any moment. So the backlog is measured at
 //     that rate, and may reach half of the shortest timeout.
-//   - No recovery drains a lasting surge, so that may only reach minOverloadDelay.
+//   - No recovery drains a surge, so that may only add minOverloadDelay.
 //
 // The zero value is usable. It is not concurrent.
 type detector struct {
@@ -97,10 +101,13 @@ func (d *detector) addSample(ended period, current depth, baseLatency time.Durat
 	g := &d.growth
 	g.addPeriod(ended)
 	total, rate := depth{current.requestCount + g.lostCount, current.socketDelay}, max(d.getDrainRate(), 1)
-	rise := depth{total.requestCount - g.peak.requestCount, total.socketDelay - g.peak.socketDelay}
+	rise, allowedDelay := total.subtractDepth(g.peak), min(max(g.minTimeout/2, minOverloadDelay), maxOverloadDelay)
 	hasRisen := rise.getCount(rate) > g.peak.getCount(rate)/marginDivisor
 	if hasRisen {
 		g.peak, g.riseCount, g.risenAt = total, g.riseCount+1, g.duration
+		if g.duration <= allowedDelay/burstTimeDivisor {
+			rise = total.subtractDepth(g.start)
+		}
 		if rise.getCount(rate) > g.burst.getCount(rate) {
 			g.burst = rise
 		}
@@ -113,9 +120,8 @@ func (d *detector) addSample(ended period, current depth, baseLatency time.Durat
 		d.restartGrowth(current)
 		return false
 	}
-	allowedDelay, usualCount := min(max(g.minTimeout/2, minOverloadDelay), maxOverloadDelay), d.usualRate*seconds+d.missingCount
-	if g.duration >= allowedDelay/surgeTimeDivisor && arrivalCount > surgeFactor*usualCount+2*math.Sqrt(usualCount) {
-		allowedDelay = minOverloadDelay
+	if usualCount := d.usualRate*seconds + d.missingCount; arrivalCount > surgeFactor*usualCount+2*math.Sqrt(usualCount) {
+		allowedDelay = min(allowedDelay, time.Duration(g.start.getCount(rate)/rate*float64(time.Second))+minOverloadDelay)
 	}
 	return hasRisen && ended.servedCount > 0 && g.riseCount >= lastingRiseCount && g.peak.getCount(rate)-g.burst.getCount(rate) > rate*allowedDelay.Seconds()
 }

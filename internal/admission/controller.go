@@ -34,7 +34,6 @@ type Load struct {
 	WaitingCount int
 	// RefusedCount counts those that were refused for overload, or that clients have shed, since the start.
 	RefusedCount uint64
-	HasCredits   bool
 }
 
 // review has the costs of the requests since the credits were last found necessary.
@@ -117,7 +116,7 @@ func (c *Controller) GetLoad(now time.Duration) Load {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.updateBacklogs(now)
-	return Load{int(c.reads.getWaitingCount() + c.writes.getWaitingCount()), c.refusedCount, c.credits.isActive()}
+	return Load{int(c.reads.getWaitingCount() + c.writes.getWaitingCount()), c.refusedCount}
 }
 
 // RecordShed counts the requests that client has refused itself.

@@ -126,6 +126,14 @@ func TestController_GivesNoCreditsToAClosedLoop(t *testing.T) {
 	}
 }
 
+func TestController_GivesNoCreditsAtTheStartOfAClosedLoop(t *testing.T) {
+	for _, latencyMs := range []int{450, 800} {
+		m := newNodeModel(60)
+		m.timeout, m.maxUnansweredCount = 30*time.Second, latencyMs*nodeCapacityPerMs
+		require.Zero(t, m.runFor(10_000, 5000).refusedCount, "latency of %d ms", latencyMs)
+	}
+}
+
 // The few slow requests wait for a lock, or for a shard that catches up.
 func TestController_EndsTheCreditsOfAnIdleNodeBesideSlowRequests(t *testing.T) {
 	for _, clientCount := range []int{1, 300, 2000} {

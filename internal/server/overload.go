@@ -192,10 +192,7 @@ func (e *exchange) finishCount(result admission.Result) {
 func (s *Server) GetAdmissionLoad() admission.Load {
 	now := s.getUptime()
 	shared, hot := s.controllers.shared.GetLoad(now), s.controllers.hot.Controller.GetLoad(now)
-	return admission.Load{
-		WaitingCount: shared.WaitingCount + hot.WaitingCount, RefusedCount: shared.RefusedCount + hot.RefusedCount,
-		HasCredits: shared.HasCredits || hot.HasCredits,
-	}
+	return admission.Load{WaitingCount: shared.WaitingCount + hot.WaitingCount, RefusedCount: shared.RefusedCount + hot.RefusedCount}
 }
 
 func (c *controllers) recordShed(batch *onelogv1.RequestBatch, flows *clientFlows, now time.Duration) {
