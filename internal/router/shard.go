@@ -144,8 +144,8 @@ func (s *shard) newAttempt(c *call) attempt {
 // startAttempt returns a nil link, or the one on which the caller must enqueue the attempt.
 func (s *shard) startAttempt(c *call, now time.Duration) (*link, attempt) {
 	s.requestVisit()
-	if !c.acceptsFollower && (c.failureCount > 0 || !s.leader.isUsable()) {
-		// A call that waits for a failed shard is no load of the node whose credit it has, and would exclude the other shards.
+	if !c.acceptsFollower && (c.failureCount > 0 || !s.leader.isUsable() || !c.isRead && now < s.nextWriteAt) {
+		// A call that waits for a failed or throttled shard is no load of the node whose credit it has, and would exclude the other shards.
 		c.credits.addCalls(-1)
 		c.credits = nil
 	}

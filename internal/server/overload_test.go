@@ -365,6 +365,20 @@ func TestStream_ServesAHealthyShardWhileItForwardsToOneWithoutALeader(t *testing
 }
 
 func TestOverload_LeavesNoCreditsWithCallsForAShardWithoutALeader(t *testing.T) {
+	requireGoodputBesideFailedShards(t, servertest.NewLeaderHandler(0))
+}
+
+func TestOverload_LeavesNoCreditsWithCallsForAThrottledShard(t *testing.T) {
+	requireGoodputBesideFailedShards(t, func(a servertest.Attempt) {
+		if a.IsWrite() {
+			a.Reply(request.NewRefusal(0, request.NewRefusalError(request.ReasonThrottled, "mock throttling")))
+		} else {
+			servertest.NewLeaderHandler(1)(a)
+		}
+	})
+}
+
+func requireGoodputBesideFailedShards(t *testing.T, handleFailed servertest.Handler) {
 	runOverloadTest(t, func(t *testing.T, c *servertest.Cluster) {
 		isFailed := func(key string) bool {
 			return keyspace.GetShard(keyspace.GetSlot([]byte(key)), overloadShardCount)%8 == 0
@@ -372,7 +386,7 @@ func TestOverload_LeavesNoCreditsWithCallsForAShardWithoutALeader(t *testing.T) 
 		handleHealthy := newLimitedHandler()
 		c.SetHandler(func(a servertest.Attempt) {
 			if a.Shard%8 == 0 {
-				servertest.NewLeaderHandler(0)(a)
+				handleFailed(a)
 			} else {
 				handleHealthy(a)
 			}
