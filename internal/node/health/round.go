@@ -12,16 +12,16 @@ const (
 	maxRoundInterval = 4 * time.Millisecond
 )
 
-// computeRoundInterval lets a node add about half of the result to a commit: more as it lacks CPU time, and less on a fast network.
+// computeRoundInterval lets a commit wait for about half of the result: longer as the node lacks CPU time, and at most for one roundTrip.
 func computeRoundInterval(roundTrip time.Duration, utilization float64) time.Duration {
-	if interval := time.Duration(utilization * float64(min(roundTrip, maxRoundInterval))); interval >= minRoundInterval {
+	if interval := time.Duration(utilization * float64(min(2*roundTrip, maxRoundInterval))); interval >= minRoundInterval {
 		return interval
 	}
 	return 0
 }
 
-func (s *sampler) publishRoundInterval(roundTrip time.Duration) {
-	s.roundInterval.Store(int64(computeRoundInterval(roundTrip, math.Float64frombits(s.cpuUtilizationBits.Load()))))
+func (s *sampler) publishRoundInterval() {
+	s.roundInterval.Store(int64(computeRoundInterval(s.pinger.estimateNetworkRoundTrip(), math.Float64frombits(s.cpuUtilizationBits.Load()))))
 }
 
 // GetRoundInterval returns the least time between the starts of two syncs of the log. It is 0 at a light load.

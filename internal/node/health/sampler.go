@@ -169,7 +169,7 @@ func (s *sampler) compareLatencies() (report latencyReport, peerReports []latenc
 		report.means[kind] = s.latencies[kind].finishSample()
 	}
 	report.means[roundTripLatency], peerReports = s.pinger.finishSample()
-	s.publishRoundInterval(report.means[roundTripLatency])
+	s.publishRoundInterval()
 	if s.throttledTime += min(s.sample.duration, maxSampleWeight); !slices.ContainsFunc(s.Workers, func(w *Worker) bool { return w.IsThrottled.Load() }) {
 		// 0 would tell the peers that it is not measured.
 		s.throttledTime = 1
