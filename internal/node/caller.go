@@ -45,7 +45,8 @@ func (n *Node) findCallerAt(ctx context.Context, address string, caller rpc.Proc
 	ctx, cancel := context.WithTimeout(ctx, transport.ResponseTimeout)
 	defer cancel()
 	var header metadata.MD
-	if _, err := nodev1.NewNodeClient(connection).GetTopology(ctx, &nodev1.Empty{}, grpc.Header(&header)); err != nil {
+	// Only the header is needed, so the topology is not decoded.
+	if err := connection.Invoke(ctx, nodev1.Node_GetTopology_FullMethodName, &nodev1.Empty{}, &nodev1.Empty{}, grpc.Header(&header)); err != nil {
 		return status.Errorf(codes.Unavailable, "check the caller at its address %s: %s", address, status.Convert(err).Message())
 	}
 	if rpc.ParseProcess(header.Get).ID != caller.ID {

@@ -28,7 +28,7 @@ func (c statusCollector) Collect(output chan<- prometheus.Metric) {
 	defer cancel()
 	sink := metricSink(output)
 	sink.sendRefusals(&c.node.metrics.refusals)
-	status, err := c.node.getStatus(ctx, true)
+	status, err := c.node.getStatus(ctx, &nodev1.GetStatusRequest{})
 	if err != nil {
 		// The store is closing, or a worker does not respond.
 		sink.sendReadiness(false)

@@ -17,14 +17,14 @@ func (v *service) GetStatus(ctx context.Context, request *nodev1.GetStatusReques
 			return nil, err
 		}
 	}
-	status, err := v.node.getStatus(ctx, !request.OmitReplicas)
+	status, err := v.node.getStatus(ctx, request)
 	if err == nil && request.OmitReplicas {
 		withholdConfirmation(status, v.node.LoadTopology())
 	}
 	return status, err
 }
 
-func (n *Node) getStatus(ctx context.Context, includeReplicas bool) (*nodev1.NodeStatus, error) {
+func (n *Node) getStatus(ctx context.Context, request *nodev1.GetStatusRequest) (*nodev1.NodeStatus, error) {
 	current, config := n.phase.Load(), &n.config
 	status := &nodev1.NodeStatus{
 		State: current.state,
@@ -51,7 +51,10 @@ func (n *Node) getStatus(ctx context.Context, includeReplicas bool) (*nodev1.Nod
 			return nil, errStoreClosed
 		}
 		s.addStoreStatus(status)
-		if !includeReplicas {
+		if !request.OmitLoad {
+			status.Load = s.getLoad()
+		}
+		if request.OmitReplicas {
 			return status, nil
 		}
 		return status, s.addReplicaStatus(ctx, status)
@@ -62,7 +65,7 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 	log, tables := s.log.GetStats(), s.engine.GetStats()
 	status.LogBytes, status.ReplayBytes, status.PinningShardIds = uint64(log.SizeBytes), uint64(log.ReplayBytes), log.PinningShards
 	status.RecoveryId, status.LargestShardBytes = s.recovery.recoveryID.Load(), s.recovery.largestShardBytes.Load()
-	status.TableBytes, status.Load, status.LogPosition = tables.TableBytes, s.getLoad(), s.getLogPosition()
+	status.TableBytes, status.LogPosition = tables.TableBytes, s.getLogPosition()
 	s.addClockStatus(status)
 	for _, w := range s.workers {
 		status.MemtableBytes += uint64(w.memtableBytes.Load())

@@ -146,7 +146,7 @@ func (s *store) exchangeTopology(descriptor *nodev1.NodeDescriptor) error {
 	defer cancel()
 	peer := nodev1.NewNodeClient(connection)
 	requestTime := s.transport.GetElapsedMilli()
-	status, err := peer.GetStatus(ctx, &nodev1.GetStatusRequest{OmitReplicas: true})
+	status, err := peer.GetStatus(ctx, &nodev1.GetStatusRequest{OmitReplicas: true, OmitLoad: true})
 	switch {
 	case err != nil:
 		return err

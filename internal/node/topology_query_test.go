@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -44,4 +45,18 @@ func TestRetryTopologyQuery_AsksSilentNodesInTurnAtABoundedRate(t *testing.T) {
 		jobs.Wait()
 		require.Equal(t, expectedCounts, dialCounts)
 	})
+}
+
+// Each node asks all others at its start, and the load would be most of the cost of their answers.
+func TestExchangeTopology_AsksForNoLoad(t *testing.T) {
+	var sent *nodev1.GetStatusRequest
+	recordRequest := func(_ context.Context, _ string, request, _ any, _ *grpc.ClientConn, _ grpc.UnaryInvoker, _ ...grpc.CallOption) error {
+		sent = request.(*nodev1.GetStatusRequest)
+		return errors.New("unreachable")
+	}
+	s := &store{ctx: t.Context(), transport: new(transport.Transport), config: &Config{Dial: func(address string) (*grpc.ClientConn, error) {
+		return grpc.NewClient(address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithUnaryInterceptor(recordRequest))
+	}}}
+	require.Error(t, s.exchangeTopology(&nodev1.NodeDescriptor{ClientAddress: "127.0.0.1:1"}))
+	require.True(t, sent.OmitLoad)
 }

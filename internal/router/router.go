@@ -98,7 +98,7 @@ type Router struct {
 	// isIsolated is set while no link has been usable for maxReconnectDelay: see checkIsolation.
 	isIsolated atomic.Bool
 
-	// outstandingBytes omits less than a unit of each shard, and so less than 1/32 of Config.MaxOutstandingBytes.
+	// outstandingBytes rounds each shard up to whole units, which adds at most 1/32 of Config.MaxOutstandingBytes.
 	outstandingBytes     atomic.Int64
 	outstandingUnitShift int
 	fullMessage          string

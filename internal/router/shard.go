@@ -121,7 +121,7 @@ func (s *shard) advanceWindow(finished *call) {
 // addOutstandingBytes changes the router's sum only in whole units, because all cores would compete for it at each call.
 func (s *shard) addOutstandingBytes(delta int64) {
 	total, shift := s.outstandingBytes.Add(delta), s.router.outstandingUnitShift
-	if unitCount := total>>shift - (total-delta)>>shift; unitCount != 0 {
+	if unitCount := (total-1)>>shift - (total-delta-1)>>shift; unitCount != 0 {
 		s.router.outstandingBytes.Add(unitCount << shift)
 	}
 }

@@ -2115,7 +2115,9 @@ type GetStatusRequest struct {
 	// Omits NodeStatus.replicas.
 	OmitReplicas bool `protobuf:"varint,1,opt,name=omit_replicas,json=omitReplicas,proto3" json:"omit_replicas,omitempty"`
 	// If set, the call fails unless a new connection to this node's registered client address reaches the caller.
-	ProbedNodeId  uint32 `protobuf:"varint,10,opt,name=probed_node_id,json=probedNodeId,proto3" json:"probed_node_id,omitempty"`
+	ProbedNodeId uint32 `protobuf:"varint,10,opt,name=probed_node_id,json=probedNodeId,proto3" json:"probed_node_id,omitempty"`
+	// Omits NodeStatus.load, whose measurement is most of the cost of a status without replicas. Earlier releases ignore it.
+	OmitLoad      bool `protobuf:"varint,11,opt,name=omit_load,json=omitLoad,proto3" json:"omit_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2162,6 +2164,13 @@ func (x *GetStatusRequest) GetProbedNodeId() uint32 {
 		return x.ProbedNodeId
 	}
 	return 0
+}
+
+func (x *GetStatusRequest) GetOmitLoad() bool {
+	if x != nil {
+		return x.OmitLoad
+	}
+	return false
 }
 
 type ReplicaStatus struct {
@@ -4879,11 +4888,12 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
 	"\fcluster_name\x18\x02 \x01(\tR\vclusterName\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\rR\x06nodeId\x12\x19\n" +
-	"\bstore_id\x18\x04 \x01(\x06R\astoreId\"c\n" +
+	"\bstore_id\x18\x04 \x01(\x06R\astoreId\"\x80\x01\n" +
 	"\x10GetStatusRequest\x12#\n" +
 	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\x12$\n" +
 	"\x0eprobed_node_id\x18\n" +
-	" \x01(\rR\fprobedNodeIdJ\x04\b\x02\x10\x03\"\xf9\r\n" +
+	" \x01(\rR\fprobedNodeId\x12\x1b\n" +
+	"\tomit_load\x18\v \x01(\bR\bomitLoadJ\x04\b\x02\x10\x03\"\xf9\r\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +

@@ -654,6 +654,7 @@ func (m *GetStatusRequest) CloneVT() *GetStatusRequest {
 	r := new(GetStatusRequest)
 	r.OmitReplicas = m.OmitReplicas
 	r.ProbedNodeId = m.ProbedNodeId
+	r.OmitLoad = m.OmitLoad
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2400,6 +2401,9 @@ func (this *GetStatusRequest) EqualVT(that *GetStatusRequest) bool {
 		return false
 	}
 	if this.ProbedNodeId != that.ProbedNodeId {
+		return false
+	}
+	if this.OmitLoad != that.OmitLoad {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5204,6 +5208,16 @@ func (m *GetStatusRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmitLoad {
+		i--
+		if m.OmitLoad {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.ProbedNodeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProbedNodeId))
@@ -8197,6 +8211,9 @@ func (m *GetStatusRequest) SizeVT() (n int) {
 	}
 	if m.ProbedNodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProbedNodeId))
+	}
+	if m.OmitLoad {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13181,6 +13198,26 @@ func (m *GetStatusRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitLoad", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitLoad = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23212,6 +23249,26 @@ func (m *GetStatusRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitLoad", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitLoad = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
