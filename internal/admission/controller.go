@@ -135,15 +135,16 @@ func (c *Controller) recordRefusals(client *Client, count uint64) {
 	c.review.refusedCost += float64(count) * client.demand.getMeanCost()
 }
 
-// RecordOverdue counts a request whose timeout has passed before it was read.
+// RecordOverdue counts a request whose timeout has passed before it was read, if this node has delayed it.
 func (c *Controller) RecordOverdue(request Request, now time.Duration) {
+	if request.TransitDelay < QueueDelay {
+		return
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.recordArrival(&request, now)
 	c.recordRefusals(request.Client, 1)
-	if request.TransitDelay >= QueueDelay {
-		c.getBacklog(request.IsRead).current.lostCount++
-	}
+	c.getBacklog(request.IsRead).current.lostCount++
 }
 
 func (c *Controller) recordArrival(request *Request, now time.Duration) {

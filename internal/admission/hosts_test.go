@@ -191,14 +191,15 @@ func runFlows(flows []*flowModel, isRemote bool, duration time.Duration) {
 				continue
 			}
 			request := Request{Client: &f.Client, Size: f.size, Timeout: time.Second}
-			if f.credits.Count != 0 && (f.unansweredCount >= int(f.credits.Count) || now < f.resumeAt) {
+			switch {
+			case f.credits.Count != 0 && (f.unansweredCount >= int(f.credits.Count) || now < f.resumeAt):
 				f.controller.RecordShed(&f.Client, 1, now)
 				f.refusedCount++
-			} else if f.controller.AdmitRequest(request, now) {
+			case f.controller.AdmitRequest(request, now):
 				request.ParticipantDelay = map[bool]time.Duration{true: max(idleAt-now, 0)}[isRemote]
 				idleAt = max(idleAt, now) + time.Duration(request.getCost())*100*time.Microsecond
 				queue, f.unansweredCount = append(queue, queued{f, request, now, idleAt + 2*time.Millisecond}), f.unansweredCount+1
-			} else {
+			default:
 				f.refusedCount++
 			}
 		}

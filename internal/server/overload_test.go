@@ -222,6 +222,8 @@ func TestOverload_IsNotInferredFromASlowerNetwork(t *testing.T) {
 		var results []*loadResult
 		for latency := 50 * time.Millisecond; latency <= 2*time.Second; latency += 50 * time.Millisecond {
 			c.Fabric.SetLatency(latency, latency)
+			// These writes may time out. Their short timeout lowers the backlog that the node allows.
+			offerLoad(t, sendWithTimeout, 1, time.Millisecond)
 			results = append(results, offerLoad(t, send, capacityPerMs/2, 200*time.Millisecond))
 		}
 		for _, result := range append(results, offerLoad(t, send, capacityPerMs/2, 5*time.Second)) {
