@@ -21,7 +21,8 @@ const (
 	// overloadInFlight is above what the clients admit, so that they or the nodes refuse.
 	overloadInFlight = 1 << 21
 	// capacityInFlight is the concurrency at which the capacity is measured.
-	capacityInFlight = 8192
+	capacityInFlight    = 8192
+	maxCapacityDuration = 20 * time.Second
 	// unrefusedPoolSize is a concurrency of HTTP callers that saturates five cores, below the latency at which nodes refuse.
 	unrefusedPoolSize = 768
 	overloadLimitMs   = 100
@@ -69,7 +70,7 @@ func (r *run) pinNodes() {
 // measureCapacity repeats a run with refusals once, because the limits of the nodes may have lowered its rate.
 func (r *run) measureCapacity() (highest *bench.Report) {
 	saturation := r.load
-	saturation.Rate, saturation.Timeout = 0, bench.DefaultTimeout
+	saturation.Rate, saturation.Timeout, saturation.Duration = 0, bench.DefaultTimeout, min(saturation.Duration, maxCapacityDuration)
 	saturation.MaxInFlight = cmp.Or(min(r.overload.poolSize, capacityInFlight), capacityInFlight)
 	for range 2 {
 		measured := requireValue(bench.Run(r.ctx, saturation, r.connection.Target))
@@ -87,7 +88,7 @@ func (r *run) measureCapacity() (highest *bench.Report) {
 	return highest
 }
 
-// startSmallCluster gives each node one core, and returns the capacity: the rate of the same callers in a closed loop, over as long a time.
+// startSmallCluster gives each node one core, and returns the capacity: the rate of the same callers in a closed loop, over as long a time, up to maxCapacityDuration.
 func (r *run) startSmallCluster() (measured *bench.Report) {
 	r.startCluster("--cpus", "1", "--workers", "1")
 	return r.measureCapacity()

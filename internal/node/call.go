@@ -160,8 +160,9 @@ func (w *worker) resumeCall(pending *pendingCall, response *onelogv1.Response) {
 
 func (w *worker) recordResponse(pending *pendingCall, response *onelogv1.Response) {
 	peer, failure := &w.calls.peers[pending.target], response.Error
-	if peer.IsSilent = failure.GetCode() == onelogv1.ErrorCode_ERROR_CODE_TIMEOUT && failure.Reason != request.ReasonKeyLocked; !peer.IsSilent {
-		peer.AnsweredAt = w.now
+	peer.IsSilent = failure.GetCode() == onelogv1.ErrorCode_ERROR_CODE_TIMEOUT && failure.Reason != request.ReasonKeyLocked
+	if failure == nil && pending.call.Class == request.ClassParticipant {
+		peer.VotedAt = w.now
 	}
 	if txn.IsOverload(failure) && pending.budget == &w.calls.budgets[request.ClassParticipant] {
 		peer.overloadedUntil = w.now + txn.CallTimeout.Milliseconds()

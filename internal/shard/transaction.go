@@ -18,7 +18,7 @@ const longWaitTicks = 2
 // WaitObserver is a Sink that counts its tasks as load.
 type WaitObserver interface {
 	// ObserveLongWait precedes Reply at most once, on the same goroutine. The task waits for a lock,
-	// or for a shard that answers nothing, so no refusal of other requests would speed it up.
+	// or for a shard that sends no vote, so no refusal of other requests would speed it up.
 	ObserveLongWait()
 }
 
@@ -69,9 +69,9 @@ func (s transactionHost) GetTimeoutMs(t *txn.Transaction) (timeoutMs uint32, isA
 
 func (s *Shard) isShardSilent(shard uint32) bool { return s.host.GetPeer(shard).IsSilent }
 
-// hasStoppedAnswering is meaningful only for a shard that has had a call for longWaitTicks.
-func (s *Shard) hasStoppedAnswering(shard uint32) bool {
-	return s.host.GetElapsedMilli()-s.host.GetPeer(shard).AnsweredAt >= longWaitTicks*consensus.TickInterval.Milliseconds()
+// hasStoppedVoting is meaningful only for a shard that has had a call for longWaitTicks.
+func (s *Shard) hasStoppedVoting(shard uint32) bool {
+	return s.host.GetElapsedMilli()-s.host.GetPeer(shard).VotedAt >= longWaitTicks*consensus.TickInterval.Milliseconds()
 }
 
 func (s transactionHost) CountAbort() { s.host.CountAbort() }
@@ -315,8 +315,8 @@ func (s *Shard) tickTransactions() (isBusy bool) {
 		isBusy = true
 	}
 	for t := range l.coordinator.ListAttempts() {
-		// A wait for shards that answer other calls is a queue, and remains load.
-		if task := t.Owner.(*Task); !t.HasVotes() && task.addVoteTicks(1) && t.AwaitsShard(s.hasStoppedAnswering) {
+		// A wait for shards that vote on other transactions is a queue, and remains load.
+		if task := t.Owner.(*Task); !t.HasVotes() && task.addVoteTicks(1) && t.AwaitsShard(s.hasStoppedVoting) {
 			task.addWaitTicks(longWaitTicks)
 		}
 		isBusy = true

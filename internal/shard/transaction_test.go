@@ -150,7 +150,7 @@ func TestTransaction_RemainsLoadWhileItsParticipantAnswersOtherCalls(t *testing.
 		require.EqualValues(t, 600, host.calls[0].Step.TimeoutMs)
 		for range 4 {
 			if g.elapsedMilli += consensus.TickInterval.Milliseconds(); isAnswering {
-				host.peer.AnsweredAt = g.elapsedMilli
+				host.peer.VotedAt = g.elapsedMilli
 			}
 			leader.Tick()
 		}

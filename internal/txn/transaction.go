@@ -24,8 +24,8 @@ const (
 
 // Peer is what the calls of a worker have shown of another shard.
 type Peer struct {
-	// AnsweredAt is the time of the latest response other than a timeout, in the worker's monotonic milliseconds.
-	AnsweredAt int64
+	// VotedAt is the time of the latest vote, in the worker's monotonic milliseconds. A shard that cannot commit still refuses, and answers queries.
+	VotedAt int64
 	// IsSilent is set if the latest call has timed out, and IsOverloaded if the shard has refused a small part for overload within CallTimeout.
 	IsSilent, IsOverloaded bool
 }

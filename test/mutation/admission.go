@@ -21,7 +21,7 @@ var admissionMutations = []mutation{
 	},
 	{
 		name:         "wait_for_a_live_participant_is_no_load",
-		replacements: []replacement{{"internal/shard/transaction.go", " && t.AwaitsShard(s.hasStoppedAnswering)", ""}},
+		replacements: []replacement{{"internal/shard/transaction.go", " && t.AwaitsShard(s.hasStoppedVoting)", ""}},
 		tests:        []testName{{"internal/shard", "TestTransaction_RemainsLoadWhileItsParticipantAnswersOtherCalls"}},
 	},
 	{
