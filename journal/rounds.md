@@ -70,7 +70,7 @@ The shortest recent round trip measures the network alone, and leaves one host w
 
 ## Cost
 
-A commit waits for about half a round at the follower. A busy node without writes has no syncs, so the confirmation of a read waits for up to two rounds instead of 2 ms, unless its stream has nothing outstanding. That was not measured.
+A commit waits for about half a round at the follower. At 100 writes/s in the model the p50 was 3.9 and 3.8 ms, against 3.8 twice without rounds. A busy node without writes has no syncs, so the confirmation of a read waits for up to two rounds instead of 2 ms, unless its stream has nothing outstanding. That was not measured.
 
 ## Wrong guesses, and what remains
 
