@@ -89,10 +89,7 @@ func (g *Group) sendAppend(to *member, allowsEmpty bool) bool {
 	}
 	var entries []*raftpb.Entry
 	if to.Next <= g.log.lastIndex && (to.State != tracker.StateReplicate || !to.Inflights.Full()) {
-		// The windows of all shards that catch up would queue tens of megabytes, which delays every message
-		// to that node, and blocks the workers while the queue grows. One small append keeps each shard going.
-		// A probe is small too, because each heartbeat response repeats it.
-		if to.State == tracker.StateReplicate && to.Next+maxLagEntries >= g.hardState.Commit || !to.link.IsCongested() {
+		if !g.needsSmallAppends(to) {
 			entries = g.readEntries(to.Next, g.log.lastIndex+1, maxAppendBytes)
 		} else if to.Inflights.Count() == 0 {
 			entries = g.readEntries(to.Next, g.log.lastIndex+1, congestedAppendBytes)
@@ -110,6 +107,17 @@ func (g *Group) sendAppend(to *member, allowsEmpty bool) bool {
 	})
 	to.SentEntries(len(entries), uint64(sumEntrySizes(entries)-len(entries)*entryOverhead))
 	return true
+}
+
+// needsSmallAppends reports whether a follower gets one append of congestedAppendBytes at a time.
+func (g *Group) needsSmallAppends(to *member) bool {
+	if to.State != tracker.StateReplicate {
+		// Each heartbeat response repeats a probe. A full follower drops it, unless it has the start of the term.
+		return to.throttled && g.leader.isReady || to.link.IsCongested()
+	}
+	// The windows of all shards that catch up would queue tens of megabytes, which delays every message
+	// to that node, and blocks the workers while the queue grows. One small append keeps each shard going.
+	return to.Next+maxLagEntries < g.hardState.Commit && to.link.IsCongested()
 }
 
 // handleFollowerResponse handles a response of the leader's term.

@@ -29,25 +29,26 @@ func TestLeader_SendsOneSmallAppendAtATimeOverACongestedLink(t *testing.T) {
 	require.Equal(t, leader.GetLastIndex(), follower.Match)
 }
 
-func TestLeader_RepeatsOnlyASmallProbeOverACongestedLink(t *testing.T) {
-	g := newTestGroup(t, 3)
-	g.startCampaign(1)
-	g.runUntilIdle(connectNodes(1, 2))
-	for range 8 {
-		g.submitOperation(1, strings.Repeat("x", congestedAppendBytes))
+func TestLeader_RepeatsOnlyASmallProbeToACongestedOrThrottledFollower(t *testing.T) {
+	for _, isThrottled := range []bool{false, true} {
+		g := newTestGroup(t, 3)
+		g.startCampaign(1)
 		g.runUntilIdle(connectNodes(1, 2))
-	}
-	g.isCongested = true
-	g.hosts[1].replica.broadcastHeartbeat()
-	probeCount := 0
-	g.runUntilIdle(func(m wire.Message) bool {
-		if m.To == 3 && m.Kind == kindAppend {
-			probeCount++
-			require.Less(t, sumEntrySizes(m.Entries), 2*congestedAppendBytes)
+		for range 8 {
+			g.submitOperation(1, strings.Repeat("x", congestedAppendBytes))
+			g.runUntilIdle(connectNodes(1, 2))
 		}
-		return m.Kind != kindAppend
-	})
-	require.Equal(t, 1, probeCount)
+		g.isCongested, g.hosts[3].isThrottled = !isThrottled, isThrottled
+		g.hosts[1].replica.broadcastHeartbeat()
+		probeSize := 0
+		g.runUntilIdle(func(m wire.Message) bool {
+			if m.To == 3 && m.Kind == kindAppend {
+				probeSize = sumEntrySizes(m.Entries)
+			}
+			return m.Kind != kindAppend
+		})
+		require.InDelta(t, congestedAppendBytes, probeSize, congestedAppendBytes-1, "isThrottled: %t", isThrottled)
+	}
 }
 
 func TestLeader_TakesTheAnswerToAnEarlierTermForNoAcknowledgement(t *testing.T) {
