@@ -5,12 +5,12 @@ func init() {
 	mutations = append(mutations, []mutation{
 		{
 			name:         "removal_counts_full_disk",
-			replacements: []replacement{{"internal/consensus/membership.go", " && !m.exclusion.isActive && !isLowMinority", " && (isLowMinority || true)"}},
+			replacements: []replacement{{"internal/consensus/membership.go", "return !m.exclusion.isActive && !isLowMinority", "return isLowMinority || true"}},
 			tests:        []testName{nameSimulationTest("TestReplicaCount_ThatFallsKeepsAMajorityThatTakesWrites/full_disks")},
 		},
 		{
 			name:         "removal_counts_pending_snapshot",
-			replacements: []replacement{{"internal/consensus/membership.go", "m.Match >= g.log.truncatedIndex && !m.exclusion", "!m.exclusion"}},
+			replacements: []replacement{{"internal/consensus/membership.go", "(m.link == nil || m.Match >= g.log.truncatedIndex) && g.hasSpace(m)", "g.hasSpace(m)"}},
 			tests:        []testName{nameSimulationTest("TestReplicaCount_ThatFallsKeepsAMajorityThatTakesWrites/pending_snapshots")},
 		},
 		{
