@@ -201,7 +201,7 @@ func (g *Group) sendToReplica(m wire.Message) {
 		return
 	}
 	if m.Kind == kindHeartbeatResponse {
-		m.Commit, m.Reject = g.hardState.Commit, g.host.IsThrottled(g)
+		m.Commit, m.Reject, m.Index = g.hardState.Commit, g.host.IsThrottled(g), g.host.GetCompactionProgress()
 	} else if m.Kind == kindPreVoteResponse && m.Reject {
 		m.LogTerm, m.Index = g.log.getTerm(g.log.lastIndex), g.log.lastIndex
 	}

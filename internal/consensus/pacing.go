@@ -14,14 +14,23 @@ const (
 //
 // Invariants:
 //   - It only delays proposals, so safety does not depend on it.
-//   - A follower that makes progress lacks at most the background work of 2*maxLagTicks.
-//   - A follower that stays throttled, or stores nothing, delays background work once, for maxBlockingTicks.
+//   - A follower that makes progress lacks about the background work of 2*maxLagTicks at most.
+//   - A follower that stays throttled without compacting, or stores nothing, delays background work once, for maxBlockingTicks.
 type pacing struct {
 	// targetIndex was the leader's last index lagTicks ago.
 	targetIndex uint64
 	lagTicks    int
 	// blockingTicks counts the consecutive ticks in which the follower was throttled, or was behind and stored nothing.
 	blockingTicks int
+	// compactionProgress is the follower's last Host.GetCompactionProgress that was not 0.
+	compactionProgress uint64
+}
+
+// recordCompactionProgress keeps background work waiting for a follower whose compactions throttle it for minutes.
+func (p *pacing) recordCompactionProgress(progress uint64) {
+	if progress != 0 && progress != p.compactionProgress {
+		p.compactionProgress, p.blockingTicks = progress, 0
+	}
 }
 
 func (m *member) isBehind() bool {

@@ -128,6 +128,7 @@ func (g *Group) handleFollowerResponse(from *member, m *wire.Message) {
 	switch {
 	case m.Kind == kindHeartbeatResponse:
 		from.commitIndex, from.throttled, from.MsgAppFlowPaused = m.Commit, m.Reject, false
+		from.pacing.recordCompactionProgress(m.Index)
 		g.updateThrottledMajority()
 		if from.Match < g.log.lastIndex || from.State == tracker.StateProbe {
 			g.sendAppend(from, true)

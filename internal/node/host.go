@@ -60,6 +60,8 @@ func (w *worker) HasReserveFor(r *consensus.Group, data []byte) bool {
 		100*hosted.flush.usage.log <= reservePercent*w.flusher.shardLimit.log
 }
 
+func (w *worker) GetCompactionProgress() uint64 { return w.store.engine.GetCompactionProgress() }
+
 // GetTermStartRoom leaves half of the replay budget to the node's other shards.
 func (w *worker) GetTermStartRoom(r *consensus.Group) int64 {
 	hosted := w.shards[r.GetShard()]

@@ -96,3 +96,18 @@ func TestBulkWrite_WaitsForAFollowerThatHasNotAnsweredTheFirstProbe(t *testing.T
 	g.tickLeaderFor(time.Second, connectAll)
 	g.requireResponse(request.Applied)
 }
+
+func TestBulkWrite_WaitsForAThrottledFollowerWhileItCompacts(t *testing.T) {
+	g, _ := newLedGroup(t)
+	g.hosts[3].isThrottled = true
+	g.submitOperation("first")
+	g.runUntilIdle(connectAll)
+	g.submitBulkWrite(0)
+	for range 10 {
+		g.hosts[3].compactionProgress++
+		g.tickLeaderFor(10*time.Second, connectAll)
+	}
+	require.Empty(t, g.hosts[1].responses)
+	g.tickLeaderFor(15*time.Second, connectAll)
+	g.requireResponse(request.Applied)
+}

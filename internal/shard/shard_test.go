@@ -45,6 +45,7 @@ type testHost struct {
 	clusterTime         uint64
 	clockReadings       *clock.Readings
 	isThrottled, isFull bool
+	compactionProgress  uint64
 	isRestoring         bool
 	flags               transport.Flags
 	// entries is the log from index 2 on.
@@ -84,6 +85,8 @@ func (h *testHost) IsThrottled(*consensus.Group) bool    { return h.isThrottled 
 func (h *testHost) GetLogRoom() int64                    { return math.MaxInt64 }
 func (h *testHost) IsFull(*consensus.Group) bool         { return h.isFull }
 func (h *testHost) RecordElection(bool)                  {}
+
+func (h *testHost) GetCompactionProgress() uint64 { return h.compactionProgress }
 
 func (h *testHost) GetTermStartRoom(*consensus.Group) int64 { return math.MaxInt64 }
 

@@ -328,6 +328,7 @@ func TestFlush_WaitsWithoutSpinningWhileCompactionsFail(t *testing.T) {
 		}
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 		require.EqualValues(t, 3*engine.tuning.Level0Depth, engine.GetStats().Level0Depth)
+		require.NotZero(t, engine.GetCompactionProgress())
 		require.EqualValues(t, 7, count.Load(), "expected attempts after 0, 1, 3, 7, 15, 31 and 47 s")
 		device.SetHook(nil)
 		require.NoError(t, flushNext())

@@ -276,6 +276,14 @@ func getExpiry(key, value []byte, shardTime *shardtime.Time) (expiresAt uint64, 
 	}
 }
 
+// GetCompactionProgress is 0 unless flushes wait for compactions. It then grows while those write.
+func (e *Engine) GetCompactionProgress() uint64 {
+	if !e.scheduler.isLevel0Full.Load() {
+		return 0
+	}
+	return e.fs.tableBytes.Load()
+}
+
 // WaitForCapacity precedes StageFlush. It waits until level 0 can take another table, and
 // fails if the disk has no space for the requests. Pebble itself never stalls an ingestion.
 func (e *Engine) WaitForCapacity(ctx context.Context, requests []FlushRequest) error {
@@ -291,7 +299,7 @@ func (e *Engine) WaitForCapacity(ctx context.Context, requests []FlushRequest) e
 	}
 	for hasStalled := false; ; hasStalled = true {
 		e.mutex.Lock()
-		isDeep, changed := e.stats.Level0Depth >= uint64(3*e.tuning.Level0Depth), e.statsChanged
+		isDeep, changed := e.scheduler.isLevel0Full.Load(), e.statsChanged
 		// Without pending maintenance, waiting would not reduce the depth.
 		mustWait := isDeep && !e.scheduler.isIdle.Load()
 		if mustWait && !hasStalled {

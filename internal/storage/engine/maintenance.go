@@ -18,6 +18,8 @@ const (
 	maxMaintenanceRetryDelay = 16 * time.Second
 	// obsoleteRefreshInterval bounds the time for which Stats.ObsoleteBytes is too high.
 	obsoleteRefreshInterval = time.Second
+	// At these multiples of Tuning.Level0Depth, maintenance gets a normal priority, and flushes wait.
+	behindDepthFactor, fullDepthFactor = 2, 3
 )
 
 // scheduler is the pebble.CompactionScheduler and the work queue of
@@ -34,8 +36,8 @@ type scheduler struct {
 	retryWakeup chan struct{}
 	// isIdle is false from a wakeup until no work remains.
 	isIdle atomic.Bool
-	// isBehind is set while level 0 is deeper than where the pauses end: see pauseMaintenance.
-	isBehind atomic.Bool
+	// isBehind is set while level 0 is deeper than behindDepthFactor allows, and isLevel0Full while flushes wait.
+	isBehind, isLevel0Full atomic.Bool
 	// expiryCandidates may need a rewrite.
 	expiryCandidates shardQueue
 }

@@ -79,7 +79,8 @@ func (e *Engine) storeMetrics(refreshNumber uint64, metrics *pebble.Metrics) {
 		stats.TableBytes, stats.TableCount = metrics.Table.Local.LiveSize, uint64(total.TablesCount)
 		stats.ObsoleteBytes = metrics.Table.Local.ZombieSize
 		stats.Level0Depth = uint64(metrics.Levels[0].Sublevels)
-		e.scheduler.isBehind.Store(stats.Level0Depth > uint64(2*e.tuning.Level0Depth))
+		e.scheduler.isBehind.Store(stats.Level0Depth > uint64(behindDepthFactor*e.tuning.Level0Depth))
+		e.scheduler.isLevel0Full.Store(stats.Level0Depth >= uint64(fullDepthFactor*e.tuning.Level0Depth))
 		stats.CompactionBytes = max(stats.CompactionBytes, total.TableBytesCompacted)
 		// WAL.BytesWritten is derived from the input of level 0, so it counts compactions within that level.
 		stats.ManifestBytes, stats.WALBytes = e.fs.metadataBytes.Load(), metrics.WAL.BytesIn
