@@ -327,7 +327,7 @@ func TestFlush_WaitsWithoutSpinningWhileCompactionsFail(t *testing.T) {
 			err = flushNext()
 		}
 		require.ErrorIs(t, err, context.DeadlineExceeded)
-		require.EqualValues(t, 3*engine.tuning.Level0Depth, engine.GetStats().Level0Depth)
+		require.EqualValues(t, fullDepthFactor*engine.tuning.Level0Depth, engine.GetStats().Level0Depth)
 		require.NotZero(t, engine.GetCompactionProgress())
 		require.EqualValues(t, 7, count.Load(), "expected attempts after 0, 1, 3, 7, 15, 31 and 47 s")
 		device.SetHook(nil)

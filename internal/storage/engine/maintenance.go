@@ -19,7 +19,7 @@ const (
 	// obsoleteRefreshInterval bounds the time for which Stats.ObsoleteBytes is too high.
 	obsoleteRefreshInterval = time.Second
 	// At these multiples of Tuning.Level0Depth, maintenance gets a normal priority, and flushes wait.
-	behindDepthFactor, fullDepthFactor = 2, 3
+	behindDepthFactor, fullDepthFactor = 4, 5
 )
 
 // scheduler is the pebble.CompactionScheduler and the work queue of
