@@ -275,6 +275,20 @@ func TestBulkWrites_StartAtOnceOnAnIdleNode(t *testing.T) {
 	})
 }
 
+func TestBulkWrites_WaitBeyondTheWindowOfAnIdleNode(t *testing.T) {
+	const bulkCount = 20_000
+	runOverloadTest(t, func(t *testing.T, c *servertest.Cluster) {
+		offerLoad(t, newClientSender(c, 1), 1, 100*time.Millisecond).pending.Wait()
+		time.Sleep(time.Second)
+		c.TakeWrites()
+		bulk := offerBulkLoad(t, c, bulkCount, time.Minute)
+		time.Sleep(50 * time.Millisecond)
+		require.Less(t, len(c.TakeWrites()), bulkCount)
+		bulk.pending.Wait()
+		require.Len(t, bulk.latencies, bulkCount)
+	})
+}
+
 func TestBulkWrites_ThatWaitTooLongAreRefusedBeforeTheirTimeout(t *testing.T) {
 	runOverloadTest(t, func(t *testing.T, c *servertest.Cluster) {
 		send := newClientSender(c, 1)

@@ -76,7 +76,9 @@ func (s *Shard) startWrite(task *Task) {
 		s.refuseUnlessRepeat(task, "the disks of shard %d have no space for an idempotency record: delete without an idempotency key until space is free")
 	case isStalled && rules.obeysWaitLimit:
 		s.refuseTask(task, request.ReasonCommitStalled, "a majority of shard %d cannot append, because its disks are full or stalled: see onelog status")
-	case task.Request.IsBulk && s.MustDelayBackgroundWork():
+	case task.Request.IsBulk && task.Transaction == nil && s.MustDelayBackgroundWork():
+		// No other request may wait for a delayed write, as it would for the locks of a transaction across shards.
+		task.LeaveQueues()
 		s.leader.delayedBulkWrites.Push(task)
 	case s.refusesWrites && rules.obeysWaitLimit && s.IsThrottled():
 		s.refuseThrottled(task)
