@@ -4,6 +4,7 @@ package compatibility_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -17,7 +18,7 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// Two nodes start from copies that the previous release has written, which lack a write. The third is missing.
+// Two nodes start from copies that the previous release has written, which lack a write and the capture of a hold. The third is missing.
 func TestExternalTrustDisks_BeginsAHistoryOnDisksOfThePreviousRelease(t *testing.T) {
 	t.Parallel()
 	released, current := buildReleasedBinary(t, previousRelease), devtest.BuildBinary(t)
@@ -26,7 +27,16 @@ func TestExternalTrustDisks_BeginsAHistoryOnDisksOfThePreviousRelease(t *testing
 	putValue := func() uint64 {
 		return c.connectStream()(buildRequest(&onelogv1.Operation{Type: request.Put, Key: []byte("name")})).Results[0].Version
 	}
+	putHold := func(name string) {
+		c.RequireSuccess("put", "{account}/"+name, "25", "--ttl", "20s", "--on-expiry",
+			fmt.Sprintf(`[{"increment": {"key": "{account}/%s/refund", "delta": 25}}]`, name))
+	}
+	isRefunded := func(name string) bool {
+		get := &onelogv1.Operation{Type: request.Get, Key: []byte("{account}/" + name + "/refund")}
+		return c.connectStream()(buildRequest(get)).Results[0].Version != 0
+	}
 	c.RequireSuccess("verify")
+	putHold("captured")
 	c.stopNodes(c.processIDs...)
 	copies := t.TempDir()
 	getCopyPath := func(processID uint32) string {
@@ -37,6 +47,7 @@ func TestExternalTrustDisks_BeginsAHistoryOnDisksOfThePreviousRelease(t *testing
 	}
 	c.startNodes(released, c.processIDs...)
 	lostVersion := putValue()
+	c.RequireSuccess("delete", "{account}/captured")
 	c.stopNodes(c.processIDs...)
 	for _, processID := range trusted {
 		require.NoError(t, os.RemoveAll(c.GetDataDirectory(processID)))
@@ -65,10 +76,16 @@ func TestExternalTrustDisks_BeginsAHistoryOnDisksOfThePreviousRelease(t *testing
 	c.RequireSuccess("trust-disks", "--accept-data-loss")
 	require.EqualValues(t, format.EpochVersion, readStatus().FormatVersion)
 	require.Greater(t, putValue(), lostVersion)
+	// The shard expires its holds in the order of their deadlines.
+	putHold("later")
+	devtest.WaitUntil(t, "the refund of the later hold", func() bool { return isRefunded("later") })
+	require.False(t, isRefunded("captured"), "a hold whose capture was lost must wait for resume")
 
 	c.WipeNode(missing)
 	c.startNodes(current, missing)
 	c.RequireSuccess("node", "replace", "3")
 	c.waitForStatusCheck()
 	c.RequireSuccess("verify")
+	c.RequireSuccess("resume")
+	devtest.WaitUntil(t, "the refund after resume", func() bool { return isRefunded("captured") })
 }
