@@ -24,4 +24,5 @@ connected at version 5, so a node that misses the reservation repeats its handsh
 **Cost.** The operator must finish the upgrade on the running nodes first, and no node can return to `992f56b7`. All peers reconnect once. If the metadata group has no majority, or
 its trusted plan is older than the nodes' topology of version 5, the command fails and `recover` or a backup of the survivors remains.
 
-**Tests.** `TestExternalTrustDisks_BeginsAHistoryOnDisksOfThePreviousRelease` and `TestRepeatHandshakes_ReplacesEachConnectionOnce`. The script that first showed the refund passed, and was deleted.
+**Tests.** `TestExternalTrustDisks_BeginsAHistoryOnDisksOfThePreviousRelease` and `TestRepeatHandshakes_ReplacesEachConnectionOnce`. The first has the hold of the script that showed the refund, and fails on it without the fix.
+A [later check](format-version-falls-after-trust.md) found that the version could fall again.

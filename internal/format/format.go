@@ -34,6 +34,18 @@ func GetReservedVersion(topology *nodev1.Topology) uint32 {
 	return max(GetVersion(topology), topology.GetReservedFormatVersion())
 }
 
+// KeepVersions returns next, or a copy of it with the higher format versions of previous. A data directory keeps
+// what it holds, and after trust-disks a topology with a higher Topology.version can precede the rise of the format.
+func KeepVersions(previous, next *nodev1.Topology) *nodev1.Topology {
+	if next.FormatVersion >= previous.FormatVersion && GetReservedVersion(next) >= GetReservedVersion(previous) {
+		return next
+	}
+	kept := next.CloneVT()
+	kept.FormatVersion = max(next.FormatVersion, previous.FormatVersion)
+	kept.ReservedFormatVersion = max(next.ReservedFormatVersion, previous.ReservedFormatVersion)
+	return kept
+}
+
 // GetSupportedVersion returns the highest format version that a node supports.
 func GetSupportedVersion(status *nodev1.NodeStatus) uint32 {
 	return max(1, status.GetMaxFormatVersion())

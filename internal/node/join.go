@@ -148,6 +148,7 @@ func (s *store) replaceTopology(topology *nodev1.Topology) error {
 	case topology.Version <= previous.Version:
 		return nil
 	}
+	topology = format.KeepVersions(previous, topology)
 	// A full disk must not delay a revocation.
 	if n.config.OnTopology != nil {
 		n.config.OnTopology(topology)

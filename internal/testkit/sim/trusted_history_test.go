@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/backup"
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/recovery"
 	"github.com/dorellpay/onelog/internal/request"
@@ -213,5 +214,29 @@ func TestTrustDisks_TakesNoProofFromTheAbandonedDiskOfAWitness(t *testing.T) {
 		require.NoError(s.t, err)
 		s.waitUntilHealthy()
 		require.Equal(s.t, "new", s.readValue(key))
+	})
+}
+
+// A trusted plan can be older than the topology of a returning node, which has a higher version and the previous format version.
+func TestSetTopology_NeverLowersTheFormatVersion(t *testing.T) {
+	options := newOptions()
+	options.nodeCount, options.replicaCount = 3, 3
+	runIdleCluster(t, options, func(s *simulation) {
+		loadTopology := func() *nodev1.Topology {
+			topology, err := s.nodes[0].getService().GetTopology(s.ctx, &nodev1.Empty{})
+			require.NoError(s.t, err)
+			return topology
+		}
+		newer := loadTopology().CloneVT()
+		require.Equal(s.t, format.CurrentVersion, newer.FormatVersion)
+		newer.Version++
+		newer.FormatVersion, newer.ReservedFormatVersion = format.PreviousVersion, format.PreviousVersion
+		_, err := s.nodes[0].getService().SetTopology(s.ctx, newer)
+		require.NoError(s.t, err)
+		s.crashNodes(simdisk.ProcessCrash, s.nodes...)
+		s.startNodes()
+		s.waitUntilHealthy()
+		require.GreaterOrEqual(s.t, loadTopology().Version, newer.Version)
+		require.Equal(s.t, format.CurrentVersion, loadTopology().FormatVersion)
 	})
 }
