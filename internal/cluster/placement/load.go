@@ -8,16 +8,13 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// FullUtilization is that of a node without a reserve.
-const FullUtilization = 0.95
-
 // LeaderNode is a node that can yield or gain leaders.
 type LeaderNode struct {
-	// Load and Capacity have the unit of LedShard.Weight.
-	Load, Capacity float64
+	// These have the unit of LedShard.Weight.
+	Load, MaxLoad, Capacity float64
 	// A leader moves only from a node with MustYield or to one with MustGain, and only to one with MayGain.
 	MustYield, MustGain, MayGain bool
-	// Only a node with IsOverloaded yields its last shard, whose requests show its latency, or takes another above FullUtilization.
+	// Only a node with IsOverloaded yields its last shard, whose requests show its latency, or takes another above its MaxLoad.
 	IsOverloaded bool
 }
 
@@ -70,11 +67,9 @@ func DivideLeaders(nodes map[uint32]*LeaderNode, shards []LedShard) (leaderIDs m
 func findTarget(nodes map[uint32]*LeaderNode, shard LedShard) (targetID uint32) {
 	source := nodes[shard.LeaderID]
 	limit := source.predictUtilization(-shard.Weight / 2)
-	if !source.IsOverloaded {
-		limit = min(limit, FullUtilization)
-	}
 	for _, id := range shard.NodeIDs {
-		if target := nodes[id]; target != nil && target.MayGain && (source.MustYield || target.MustGain) && target.predictUtilization(shard.Weight) < limit {
+		if target := nodes[id]; target != nil && target.MayGain && (source.MustYield || target.MustGain) &&
+			(source.IsOverloaded || target.Load+shard.Weight <= target.MaxLoad) && target.predictUtilization(shard.Weight) < limit {
 			targetID, limit = id, target.predictUtilization(shard.Weight)
 		}
 	}

@@ -58,7 +58,9 @@ type nodeState struct {
 	// isPolled is true once this planner has observed a poll of the node.
 	isPolled bool
 	// downSince is zero while the node serves. It includes the downtime that earlier controllers have stored.
-	downSince  time.Time
+	downSince time.Time
+	// slowSince is zero unless the latest status has a slow_reason.
+	slowSince  time.Time
 	damage     *damage
 	load       nodeLoad
 	share      shareState
@@ -205,6 +207,11 @@ func (p *Planner) observePoll(node *nodeState, poll Poll, now time.Time) bool {
 		if node.downSince = now; !node.isPolled {
 			node.downSince = now.Add(-p.getStoredDowntime(poll.Node.Id))
 		}
+	}
+	if node.status.GetSlowReason() == "" {
+		node.slowSince = time.Time{}
+	} else if node.slowSince.IsZero() {
+		node.slowSince = now
 	}
 	node.isPolled = true
 	p.trackDamage(node)

@@ -13,12 +13,16 @@ import (
 // The policy that divides the leaders of spread copysets by capacity (journal/leaders-by-capacity.md).
 const (
 	// followerCost is the work of a node that leads nothing, relative to the further work of leading an equal share.
+	// It is near 0 for reads and up to 3 for writes. A value that is too low only makes the steps smaller, and a higher one overshoots.
 	followerCost = 0.5
 
 	// A latency counts with latencyMargin, in seconds. It counts saturationFactor times if the node is saturated or
-	// above placement.FullUtilization, because requests then also wait in its sockets and in its clients.
+	// above fullUtilization, because requests then also wait in its sockets and in its clients.
 	latencyMargin    = 0.002
 	saturationFactor = 2
+	fullUtilization  = 0.95
+	// The p99 grows with this power of the time that the cores need for a given work.
+	stealExponent = 3
 	// Each sample adds the binary logarithm of a node's latency, over toleratedRatio times its peers' median, to its excess.
 	// At maxExcess the node is lagging: after 22 samples at 1.5 times the median, or 8 at twice. That takes at least minLagSampleCount
 	// samples, so that pauses of its host move nothing, or half as many if the node is overloaded.
@@ -30,6 +34,8 @@ const (
 	spareShare        = 0.85
 	maxSpareCount     = 30
 	urgentSpareWeight = 10
+	// Such a node gains leaders up to maxRestoredFactor times its peers' utilization, so that it does not lag again.
+	maxRestoredFactor = 1.12
 	// idleUtilization is added to each utilization, so that the noise of a light load moves nothing.
 	idleUtilization = 0.1
 	// A lagging node is at its limit, whatever its counters show. Its utilization counts as minLagFactor to maxLagFactor times
@@ -40,6 +46,8 @@ const (
 	shareInterval = 2 * time.Second
 	// minLeaderTime is how long a moved leader stays, which bounds the moves of a shard that delays any node.
 	minLeaderTime = time.Minute
+	// lastingSlowTime exceeds the time for which one brief fault makes a node slow.
+	lastingSlowTime = 15 * time.Second
 )
 
 // shareState is the evidence, since a node's leaders last changed, that it has too many or too few.
@@ -66,6 +74,12 @@ type shareState struct {
 func (s *shareState) isLagging() bool   { return s.excess >= maxExcess }
 func (s *shareState) isUnderused() bool { return s.spareCount >= maxSpareCount }
 
+func (n *nodeState) mayGainLeaders() bool {
+	return n.share.excess <= maxExcess/minLagSampleCount && getSaturationFactor(n) == 1 &&
+		// A node that is this busy as a mere follower has no room, although no request shows that.
+		(n.load.requestRate >= minRelievedRate || n.share.utilization <= busyUtilization)
+}
+
 func (p *Planner) updatePeers() {
 	for _, node := range p.nodes {
 		node.share.peerIDs = nil
@@ -83,11 +97,16 @@ func (p *Planner) updatePeers() {
 	}
 }
 
-// restartShares discards the evidence about nodes whose leaders change.
+// restartShares discards the evidence about nodes whose leaders change. A lagging
+// node keeps enough that it gains no leader before further samples have cleared it.
 func (p *Planner) restartShares(nodeIDs []uint32) {
 	for _, id := range nodeIDs {
 		if node := p.nodes[id]; node != nil {
-			node.share = shareState{peerIDs: node.share.peerIDs, isSettling: true, moveCount: node.share.moveCount}
+			next := shareState{peerIDs: node.share.peerIDs, isSettling: true}
+			if node.share.isLagging() {
+				next.excess, next.moveCount = maxExcess*0.4, node.share.moveCount+1
+			}
+			node.share = next
 		}
 	}
 }
@@ -111,17 +130,17 @@ func getLatency(node *nodeState) float64 { return node.load.latency }
 func getMeanUtilization(node *nodeState) float64 { return node.share.utilization }
 
 func getSaturationFactor(node *nodeState) float64 {
-	if node.load.isSaturated() || node.share.utilization > placement.FullUtilization {
+	if node.load.isSaturated() || node.share.utilization > fullUtilization {
 		return saturationFactor
 	}
 	return 1
 }
 
-// getStealFactor predicts by how much the host delays a node's requests, because both their work and that of the requests
-// before them take longer. The stolen share of the time in which the cores have work is the same for a follower.
+// getStealFactor predicts by how much the host delays a node's slowest requests. The stolen
+// share of the time in which the cores have work needs no requests, so a follower shows it too.
 func getStealFactor(node *nodeState) float64 {
-	slowdown := 1 + node.load.stolenUtilization/max(node.load.machineUtilization-node.load.stolenUtilization, watchedUtilization)
-	return slowdown * slowdown
+	slowdown := 1 + node.load.stolenUtilization/max(node.load.machineUtilization-node.load.stolenUtilization, idleUtilization)
+	return math.Pow(slowdown, stealExponent)
 }
 
 func addToMean(mean, value float64) float64 { return (value + 2*cmp.Or(mean, value)) / 3 }
@@ -162,7 +181,7 @@ func (p *Planner) trackShares() {
 			share.moveCount = 0
 		}
 		switch {
-		case share.excess > maxExcess/4 || share.utilization >= spareShare*p.findPeerMedian(node, getMeanUtilization):
+		case !node.mayGainLeaders() || p.estimateUtilization(node) >= spareShare*p.findPeerMedian(node, getMeanUtilization):
 			share.spareCount = max(share.spareCount-2, 0)
 		case peerSaturation > 1:
 			share.spareCount = min(share.spareCount+urgentSpareWeight, maxSpareCount)
@@ -176,12 +195,19 @@ func (p *Planner) trackShares() {
 func (p *Planner) estimateUtilization(node *nodeState) float64 {
 	share, peerUtilization := &node.share, p.findPeerMedian(node, getMeanUtilization)
 	if !share.isLagging() {
-		return share.utilization
+		peers := p.sumLoads(share.peerIDs)
+		if peers.requestRate < minRelievedRate || share.utilization > busyUtilization || slices.ContainsFunc(peers.nodes, (*nodeLoad).isOverloaded) {
+			return share.utilization
+		}
+		// Below the limit, batches adapt to the load, so a utilization hardly shows a share. The assumption of
+		// equal machines has half of the weight, or the moves after each brief lag would add up to uneven shares.
+		relativeLoad := (followerCost + node.load.requestRate*float64(len(peers.nodes))/peers.requestRate) / (followerCost + 1)
+		return math.Sqrt(share.utilization * peerUtilization * relativeLoad)
 	}
 	factor := max(1/peerUtilization, math.Pow(minLagFactor, math.Exp2(float64(share.moveCount))))
-	if !node.load.isOverloaded() && peerUtilization < fullMachineUtilization {
+	if !node.load.isOverloaded() && peerUtilization < busyUtilization {
 		// A queue shows only that the capacity is exceeded. Without one, the latency shows the node's speed.
-		factor = max(factor, share.latencyRatio)
+		factor = max(factor, math.Pow(share.latencyRatio, float64(1+share.moveCount)))
 	}
 	return max(share.utilization, peerUtilization*min(factor, maxLagFactor))
 }
@@ -191,7 +217,7 @@ func (p *Planner) proposeShares(shards []*nodev1.Placement, now time.Time) (hasC
 	if now.Sub(p.sharesChangedAt) < shareInterval {
 		return false
 	}
-	leaderIDs := p.adoptSuccessors()
+	leaderIDs := p.adoptSuccessors(now)
 	if len(leaderIDs) == 0 {
 		leaderIDs = p.divideLeaders(now)
 	}
@@ -214,15 +240,15 @@ func (p *Planner) proposeShares(shards []*nodev1.Placement, now time.Time) (hasC
 // requestLeaders schedules a poll with replicas for when the transfers that begin now have ended.
 func (p *Planner) requestLeaders() { p.nextFullRound = min(p.nextFullRound, p.round+2) }
 
-// adoptSuccessors returns, by shard ID, the fit nodes that lead for a slow one. That node would otherwise
+// adoptSuccessors returns, by shard ID, the fit nodes that lead for a lastingly slow one. That node would otherwise
 // get its whole share back once it looks normal as a follower. It now gains leaders only while it is underused.
-func (p *Planner) adoptSuccessors() (leaderIDs map[uint32]uint32) {
+func (p *Planner) adoptSuccessors(now time.Time) (leaderIDs map[uint32]uint32) {
 	leaderIDs = make(map[uint32]uint32)
 	for _, state := range p.copysets {
 		for _, id := range state.ShardIDs {
 			nodeIDs, leaderID := p.plan.Topology.Shards[id].NodeIds, p.shards[id].leaderID
-			switch {
-			case state.IsConcentrated || p.nodes[nodeIDs[0]].status.GetSlowReason() == "" || p.plan.Targets[id] != nil:
+			switch slowSince := p.nodes[nodeIDs[0]].slowSince; {
+			case state.IsConcentrated || slowSince.IsZero() || now.Sub(slowSince) < lastingSlowTime || p.plan.Targets[id] != nil:
 			case slices.Contains(nodeIDs, leaderID) && p.nodes[leaderID].isFit():
 				leaderIDs[id] = leaderID
 			default:
@@ -242,15 +268,14 @@ func (p *Planner) divideLeaders(now time.Time) (leaderIDs map[uint32]uint32) {
 	}
 	nodes, movable := p.describeShares(now)
 	leaderIDs = placement.DivideLeaders(nodes, movable)
+	var changedIDs []uint32
 	for _, shard := range movable {
 		if targetID := leaderIDs[shard.ShardID]; targetID != 0 {
-			if source := &p.nodes[shard.LeaderID].share; source.isLagging() {
-				source.moveCount++
-			}
-			p.shards[shard.ShardID].leaderMovedAt = now
-			p.restartShares([]uint32{shard.LeaderID, targetID})
+			p.shards[shard.ShardID].leaderMovedAt, changedIDs = now, append(changedIDs, shard.LeaderID, targetID)
 		}
 	}
+	slices.Sort(changedIDs)
+	p.restartShares(slices.Compact(changedIDs))
 	return leaderIDs
 }
 
@@ -284,9 +309,13 @@ func (p *Planner) describeShares(now time.Time) (nodes map[uint32]*placement.Lea
 	nodes = make(map[uint32]*placement.LeaderNode)
 	for id, node := range p.nodes {
 		if node.share.utilization > 0 {
+			maxUtilization := fullUtilization
+			if node.share.isUnderused() {
+				maxUtilization = min(maxRestoredFactor*p.findPeerMedian(node, getMeanUtilization), maxUtilization)
+			}
 			nodes[id] = &placement.LeaderNode{
-				Load: plannedLoads[id], Capacity: ledLoads[id] / p.estimateUtilization(node),
-				MustYield: node.share.isLagging(), MustGain: node.share.isUnderused(), MayGain: node.share.excess <= maxExcess/4,
+				Load: plannedLoads[id], MaxLoad: ledLoads[id] * maxUtilization / node.share.utilization, Capacity: ledLoads[id] / p.estimateUtilization(node),
+				MustYield: node.share.isLagging(), MustGain: node.share.isUnderused(), MayGain: node.mayGainLeaders(),
 				IsOverloaded: node.load.isOverloaded(),
 			}
 		}

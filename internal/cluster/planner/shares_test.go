@@ -41,7 +41,7 @@ type fleetModel struct {
 }
 
 func runFleetModels(t *testing.T, nodeCount int, run func(t *testing.T, f *fleetModel)) {
-	for seed, followerCost := range []float64{0.3, 0.5, 1} {
+	for seed, followerCost := range []float64{0.3, 0.7, 2} {
 		t.Run(fmt.Sprint("follower cost ", followerCost), func(t *testing.T) {
 			m := newModel(t, nodeCount, 33*nodeCount, 5)
 			f := &fleetModel{model: m, planner: m.startPlanner(), followerCost: followerCost, requestCost: 1, machines: map[uint32]*modelMachine{}}
@@ -195,6 +195,7 @@ func TestShares_IgnoreNoiseAndPauses(t *testing.T) {
 	runFleetModels(t, 15, func(t *testing.T, f *fleetModel) {
 		f.startModerateLoad()
 		f.runFor(20 * time.Minute)
+		t.Logf("%d transfers", f.transferCount)
 		require.Less(t, f.transferCount, len(f.shards)/5)
 		require.Zero(t, f.refusedCount)
 	})
@@ -219,6 +220,17 @@ func TestShares_LeaveANodeForAsLongAsItsHostWithholdsCPU(t *testing.T) {
 	})
 }
 
+func TestShares_LeaveTwoNodesThatLoseAQuarterOfTheirCPU(t *testing.T) {
+	runFleetModels(t, 5, func(t *testing.T, f *fleetModel) {
+		f.startModerateLoad()
+		f.offeredRate *= 0.7
+		f.machines[1].stolenShare, f.machines[5].stolenShare = 0.25, 0.25
+		f.runFor(time.Minute)
+		require.Less(t, f.countLedShards(1)+f.countLedShards(5), 33/2)
+		require.Zero(t, f.refusedCount)
+	})
+}
+
 func TestShares_LeaveANodeWhoseRequestsWaitLonger(t *testing.T) {
 	runFleetModels(t, 5, func(t *testing.T, f *fleetModel) {
 		f.startModerateLoad()
@@ -237,13 +249,43 @@ func TestShares_ReturnInStepsToANodeThatWasSlow(t *testing.T) {
 	runFleetModels(t, 5, func(t *testing.T, f *fleetModel) {
 		f.startModerateLoad()
 		f.offeredRate *= 0.85
+		plan := f.plan
 		f.nodes[2].slowReason = "test"
-		f.runFor(10 * time.Second)
+		f.runFor(11 * time.Second)
+		require.Same(t, plan, f.plan, "one brief fault")
+		f.runFor(9 * time.Second)
 		f.nodes[2].slowReason = ""
 		f.runFor(20 * time.Second)
 		require.Zero(t, f.countLedShards(2))
 		f.runFor(5 * time.Minute)
 		require.Greater(t, f.countLedShards(2), 33/3)
+	})
+}
+
+// In a bulk load, the work of a follower hides that of a leader.
+func TestShares_BecomeEvenAgainAlthoughTheUtilizationsAreEqual(t *testing.T) {
+	runFleetModels(t, 5, func(t *testing.T, f *fleetModel) {
+		f.startModerateLoad()
+		f.followerCost *= 10
+		f.offeredRate = 0.65 * f.computeIdealRate()
+		f.machines[2].latencyFactor = 3
+		f.runFor(time.Minute)
+		require.Less(t, f.countLedShards(2), 33/4)
+		f.machines[2].latencyFactor = 1
+		f.runFor(5 * time.Minute)
+		require.Greater(t, f.countLedShards(2), 33/3)
+	})
+}
+
+func TestShares_SettleOnUnequalMachinesUnderAModerateLoad(t *testing.T) {
+	runFleetModels(t, 5, func(t *testing.T, f *fleetModel) {
+		f.machines[2].speed, f.machines[3].speed, f.machines[4].speed = 0.6, 0.8, 1.2
+		f.startModerateLoad()
+		f.runFor(3 * time.Minute)
+		f.runFor(20 * time.Minute)
+		t.Logf("unequal machines: %d transfers", f.transferCount)
+		require.Less(t, f.transferCount, len(f.shards))
+		require.Zero(t, f.refusedCount)
 	})
 }
 
