@@ -14,8 +14,8 @@ type LeaderNode struct {
 	Load, MaxLoad, Capacity float64
 	// A leader moves only from a node with MustYield or to one with MustGain, and only to one with MayGain.
 	MustYield, MustGain, MayGain bool
-	// Only a node with IsOverloaded yields its last shard, whose requests show its latency, or takes another above its MaxLoad.
-	IsOverloaded bool
+	// Only a node with IsOverloaded takes another above its MaxLoad.
+	IsOverloaded, KeepsLastShard bool
 }
 
 func (n *LeaderNode) predictUtilization(addedLoad float64) float64 {
@@ -46,7 +46,7 @@ func DivideLeaders(nodes map[uint32]*LeaderNode, shards []LedShard) (leaderIDs m
 		})
 		source, remaining := nodes[sourceID], shardsByLeader[sourceID]
 		index, targetID := 0, uint32(0)
-		for ; index < len(remaining) && (len(remaining) > 1 || source.IsOverloaded); index++ {
+		for ; index < len(remaining) && (len(remaining) > 1 || !source.KeepsLastShard); index++ {
 			if targetID = findTarget(nodes, remaining[index]); targetID != 0 {
 				break
 			}

@@ -66,7 +66,8 @@ type shareState struct {
 	excess     float64
 	spareCount int
 	// These are moving means, or 0 before the first sample. utilization includes idleUtilization.
-	utilization, latencyRatio float64
+	// stealRatio is the part of latencyRatio that the host explains. It counts as 1 while most peers are saturated.
+	utilization, latencyRatio, stealRatio float64
 	// moveCount counts the consecutive moves that have not ended the lag.
 	moveCount int
 }
@@ -75,7 +76,7 @@ func (s *shareState) isLagging() bool   { return s.excess >= maxExcess }
 func (s *shareState) isUnderused() bool { return s.spareCount >= maxSpareCount }
 
 func (n *nodeState) mayGainLeaders() bool {
-	return n.share.excess <= maxExcess/minLagSampleCount && getSaturationFactor(n) == 1 &&
+	return n.share.excess <= maxExcess/minLagSampleCount && n.share.stealRatio < toleratedRatio && getSaturationFactor(n) == 1 &&
 		// A node that is this busy as a mere follower has no room, although no request shows that.
 		(n.load.requestRate >= minRelievedRate || n.share.utilization <= busyUtilization)
 }
@@ -169,9 +170,11 @@ func (p *Planner) trackShares() {
 		if latency := node.load.latency; latency > 0 {
 			ratio *= (latency + latencyMargin) / (p.findPeerMedian(node, getLatency) + latencyMargin)
 		}
+		stealRatio := 1.0
 		if peerSaturation == 1 {
-			ratio = max(ratio, getStealFactor(node)/p.findPeerMedian(node, getStealFactor))
+			stealRatio = getStealFactor(node) / p.findPeerMedian(node, getStealFactor)
 		}
+		ratio, share.stealRatio = max(ratio, stealRatio), addToMean(share.stealRatio, min(stealRatio, maxLagFactor))
 		maxIncrease := maxExcess / minLagSampleCount
 		if node.load.isOverloaded() {
 			maxIncrease *= 2
@@ -204,11 +207,12 @@ func (p *Planner) estimateUtilization(node *nodeState) float64 {
 		relativeLoad := (followerCost + node.load.requestRate*float64(len(peers.nodes))/peers.requestRate) / (followerCost + 1)
 		return math.Sqrt(share.utilization * peerUtilization * relativeLoad)
 	}
-	factor := max(1/peerUtilization, math.Pow(minLagFactor, math.Exp2(float64(share.moveCount))))
+	slowdown := share.stealRatio
 	if !node.load.isOverloaded() && peerUtilization < busyUtilization {
 		// A queue shows only that the capacity is exceeded. Without one, the latency shows the node's speed.
-		factor = max(factor, math.Pow(share.latencyRatio, float64(1+share.moveCount)))
+		slowdown = share.latencyRatio
 	}
+	factor := max(1/peerUtilization, math.Pow(minLagFactor, math.Exp2(float64(share.moveCount))), math.Pow(slowdown, float64(1+share.moveCount)))
 	return max(share.utilization, peerUtilization*min(factor, maxLagFactor))
 }
 
@@ -317,6 +321,8 @@ func (p *Planner) describeShares(now time.Time) (nodes map[uint32]*placement.Lea
 				Load: plannedLoads[id], MaxLoad: ledLoads[id] * maxUtilization / node.share.utilization, Capacity: ledLoads[id] / p.estimateUtilization(node),
 				MustYield: node.share.isLagging(), MustGain: node.share.isUnderused(), MayGain: node.mayGainLeaders(),
 				IsOverloaded: node.load.isOverloaded(),
+				// Its requests show when a node's latency is normal again. Stolen CPU time needs none.
+				KeepsLastShard: !node.load.isOverloaded() && node.share.stealRatio < toleratedRatio,
 			}
 		}
 	}

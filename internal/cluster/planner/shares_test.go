@@ -211,7 +211,7 @@ func TestShares_LeaveANodeForAsLongAsItsHostWithholdsCPU(t *testing.T) {
 			require.LessOrEqual(t, f.countLedShards(id), 3)
 			for range 10 {
 				f.runFor(30 * time.Second)
-				require.LessOrEqual(t, f.countLedShards(id), 1)
+				require.Zero(t, f.countLedShards(id))
 			}
 			f.machines[id].stolenShare = 0.1
 			f.runFor(5 * time.Minute)

@@ -2,7 +2,7 @@
 //
 //	Verdict     Decided by                   Effect
 //	fault       faultDetector, reachability  The node is not ready, and reports the reason
-//	slow        slownessDetector             The node is unfit
+//	slow        slowness, throttling         The node is unfit
 //	unfit       Monitor.UpdateFitness        The node hands over its leaderships, and is offered none
 //	saturated   saturationDetector           The controller spreads the node's leaderships
 //

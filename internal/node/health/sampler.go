@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"math/rand/v2"
@@ -49,13 +50,13 @@ type sampler struct {
 	// machineBusyTime was read machineSampleAge ago.
 	machineBusyTime, machineSampleAge time.Duration
 	machineUtilization                float64
-	throttledTime                     time.Duration
 	sentBytes                         uint64
 	readerBusyTime, fetchCount        int64
 	peaks                             latencyPeaks
 	sample                            loadSample
 	saturation                        saturationDetector
 	slowness                          slownessDetector
+	throttling                        throttlingDetector
 }
 
 // sampledLoop holds a loop's counters at the last sample.
@@ -170,29 +171,23 @@ func (s *sampler) compareLatencies() (report latencyReport, peerReports []latenc
 	}
 	report.means[roundTripLatency], peerReports = s.pinger.finishSample()
 	s.publishRoundInterval()
-	if s.throttledTime += min(s.sample.duration, maxSampleWeight); !slices.ContainsFunc(s.Workers, func(w *Worker) bool { return w.IsThrottled.Load() }) {
-		// 0 would tell the peers that it is not measured.
-		s.throttledTime = 1
-	}
-	report.means[throttlingLatency] = s.throttledTime
+	isThrottled, mayStarve := false, false
 	load := ownLoad{coreUtilization: s.sample.coreUtilization, sendRate: s.sample.sendRate, hasBacklog: s.saturation.backlogTime > 0 || s.sample.hasBacklog()}
 	for _, w := range s.Workers {
 		load.loopDelay = max(load.loopDelay, w.loopDelay.finishSample())
-		load.mayStarve = load.mayStarve || w.FollowsMostShards.Load() && (w.LedDataShardCount.Load() > 0 || s.slowness.reason != "")
+		isThrottled, mayStarve = isThrottled || w.IsThrottled.Load(), mayStarve || w.FollowsMostShards.Load() && w.LedDataShardCount.Load() > 0
 	}
-	outlier := describeOutlier(&report, peerReports, load)
-	if outlier != "" && s.throttledTime > maxThrottledTime {
-		s.slowness.outlierTime = maxOutlierTime
-	}
-	s.slowness.addSample(s.sample.duration, outlier, peerReports)
+	s.slowness.addSample(s.sample.duration, describeOutlier(&report, peerReports, load), peerReports)
+	report.means[throttlingLatency] = s.throttling.addSample(s.sample.duration, isThrottled, mayStarve, peerReports)
+	reason := cmp.Or(s.slowness.reason, s.throttling.reason)
 	report.means[syncLatency] = max(report.means[syncLatency], s.sample.pendingStall)
 	report.means = s.peaks.addSample(s.sample.duration, report.means)
-	if report.isSlow = s.slowness.reason != ""; !report.isSlow {
+	if report.isSlow = reason != ""; !report.isSlow {
 		if s.slowReason.Swap(nil) != nil {
 			s.Logger.Info("the node is no longer slow")
 		}
-	} else if s.slowReason.Swap(new(s.slowness.reason)) == nil {
-		s.Logger.Warn("the node is slow; handing over leadership", "reason", s.slowness.reason, "recovery_delay", s.slowness.recoveryDelay)
+	} else if s.slowReason.Swap(&reason) == nil {
+		s.Logger.Warn("the node is slow; handing over leadership", "reason", reason)
 	}
 	return report, peerReports
 }

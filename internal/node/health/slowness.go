@@ -20,8 +20,6 @@ const (
 	bulkSendRate = 100e6
 	// slowDelay with outliers makes a node slow. It exceeds what one stall or pause of any length adds.
 	slowDelay = 1500 * time.Millisecond
-	// Throttling is an outlier only after maxThrottledTime, when waiting writes are refused. It needs no further delay then.
-	maxThrottledTime = time.Second
 	// Time without an outlier counts against that, divided by outlierDecayDivisor, so intermittent faults add up.
 	outlierDecayDivisor = 4
 	maxOutlierTime      = 2 * time.Second
@@ -39,12 +37,12 @@ const (
 	syncLatency
 	readLatency
 	roundTripLatency
-	// throttlingLatency is the time for which a worker has been unable to propose, for lack of flushes.
+	// throttlingLatency is the time for which a worker has been unable to propose, for lack of flushes. A throttlingDetector compares it.
 	throttlingLatency
 	latencyKindCount
 )
 
-var latencyNames = [latencyKindCount]string{"scheduling delay", "log sync time", "table read time", "round trip time", "time of throttling"}
+var latencyNames = [throttlingLatency]string{"scheduling delay", "log sync time", "table read time", "round trip time"}
 
 // latencyValues has 0 for a latency that the node has not measured.
 type latencyValues [latencyKindCount]time.Duration
@@ -82,8 +80,6 @@ type ownLoad struct {
 	loopDelay                 time.Duration
 	coreUtilization, sendRate float64
 	hasBacklog                bool
-	// mayStarve is set if a worker leads some shards and follows most, or has handed those over.
-	mayStarve bool
 }
 
 func (l ownLoad) explainsLatency(kind latencyKind) bool {
@@ -95,9 +91,6 @@ func (l ownLoad) explainsLatency(kind latencyKind) bool {
 	case roundTripLatency:
 		// A ping waits behind the batches that precede it.
 		return l.hasBacklog || l.sendRate > bulkSendRate
-	case throttlingLatency:
-		// A follower takes entries beyond the limit at which a leader stops, so they use the room that each flush frees.
-		return !l.mayStarve
 	default:
 		// The read latency has no wait in a queue.
 		return false
@@ -115,7 +108,7 @@ func findMedian(durations []time.Duration) time.Duration {
 
 // describeOutlier returns the first of the node's latencies that is far above its peers', or "".
 func describeOutlier(own *latencyReport, peers []latencyReport, load ownLoad) string {
-	for kind := range latencyKindCount {
+	for kind := range throttlingLatency {
 		var means []time.Duration
 		for _, peer := range peers {
 			mean := peer.means[kind]
@@ -132,9 +125,7 @@ func describeOutlier(own *latencyReport, peers []latencyReport, load ownLoad) st
 		}
 		median := findMedian(means)
 		limit := outlierFactor*median + outlierMargin
-		if kind == throttlingLatency {
-			limit = max(limit, maxThrottledTime)
-		} else if kind != schedulingLatency {
+		if kind != schedulingLatency {
 			// A loop notices a completion at the end of its cycle, and loopDelay is about half of one.
 			limit += 2 * load.loopDelay
 		}
@@ -144,6 +135,17 @@ func describeOutlier(own *latencyReport, peers []latencyReport, load ownLoad) st
 		}
 	}
 	return ""
+}
+
+// leavesFitMajority reports whether the slow nodes would be a minority with this one.
+func leavesFitMajority(peers []latencyReport) bool {
+	slowCount := 1
+	for _, peer := range peers {
+		if peer.isSlow {
+			slowCount++
+		}
+	}
+	return 2*slowCount <= len(peers)
 }
 
 // slownessDetector is a leaky bucket of the time with an outlier. The zero value is a normal node.
@@ -162,18 +164,12 @@ func (d *slownessDetector) addSample(duration time.Duration, outlier string, pee
 	} else {
 		d.outlierTime = min(d.outlierTime+min(duration, maxSampleWeight), maxOutlierTime)
 	}
-	slowCount := 1
-	for _, peer := range peers {
-		if peer.isSlow {
-			slowCount++
-		}
-	}
 	switch isConfirmed := outlier != "" && d.outlierTime >= slowDelay; {
 	case d.reason != "" && isConfirmed:
 		d.reason, d.normalTime = outlier, 0
 	case d.reason != "" && d.normalTime >= d.recoveryDelay:
 		d.reason, d.normalTime = "", 0
-	case isConfirmed && 2*slowCount <= len(peers):
+	case isConfirmed && leavesFitMajority(peers):
 		if d.normalTime >= maxRecoveryDelay {
 			d.recoveryDelay = 0
 		}

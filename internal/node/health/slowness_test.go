@@ -33,18 +33,6 @@ func TestDescribeOutlier_ComparesEachLatencyWithMostPeers(t *testing.T) {
 	}
 }
 
-func TestDescribeOutlier_FindsLastingThrottlingThatOtherLeadersCause(t *testing.T) {
-	describe := func(load ownLoad, meansMs ...int) string {
-		reports := newReports(throttlingLatency, meansMs...)
-		return describeOutlier(&reports[0], reports[1:], load)
-	}
-	require.NotEmpty(t, describe(ownLoad{mayStarve: true, hasBacklog: true}, 1100, 1, 1, 300, 300))
-	require.Empty(t, describe(ownLoad{mayStarve: true}, 900, 1, 1, 1, 1), "one flush")
-	require.Empty(t, describe(ownLoad{mayStarve: true}, 1100, 1, 600, 600, 600), "most nodes are throttled")
-	require.Empty(t, describe(ownLoad{}, 1100, 1, 1, 1, 1), "its own writes throttle it")
-	require.Empty(t, describe(ownLoad{mayStarve: true}, 1100, 0, 0, 0, 0), "peers of an earlier release")
-}
-
 func TestDescribeOutlier_IgnoresSlowReadsDuringAStallThatThePeersSyncsShow(t *testing.T) {
 	reports := newReports(readLatency, 60, 2, 2, 2, 2)
 	require.NotEmpty(t, describeOutlier(&reports[0], reports[1:], ownLoad{}))
