@@ -126,8 +126,10 @@ func (r *run) applyOverload(measured *bench.Report) {
 
 	r.startLoad()
 	r.runPhase(phaseBefore, r.baseline)
+	// The phase begins first, because that takes long under overload.
+	r.beginPhase("onset")
 	r.generator.SetRate(overloadFactor * capacity)
-	r.runPhase("onset", overloadOnsetTime)
+	r.sleepFor(overloadOnsetTime)
 	r.runPhase(phaseFault, r.load.Duration)
 	r.generator.SetRate(r.load.Rate)
 	r.runPhase(phaseRecovery, recoveryTime)
