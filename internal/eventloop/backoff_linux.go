@@ -17,6 +17,6 @@ func (s *Socket) PrepareResetIfInBackoff() bool {
 		return false
 	}
 	info, err := unix.GetsockoptTCPInfo(d.fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	return err == nil && info.Retransmits > 1 && time.Duration(info.Rto)*time.Microsecond >= minBackoffTimeout &&
+	return err == nil && info.Retransmits > 2 && time.Duration(info.Rto)*time.Microsecond >= minBackoffTimeout &&
 		unix.SetsockoptLinger(d.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) == nil
 }

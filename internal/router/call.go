@@ -119,6 +119,8 @@ type attempt struct {
 	number uint64
 	// encoded is call.encoded at the dispatch. A link has no lock, and a renewal replaces that field.
 	encoded []byte
+	// sentAt is 0 until the attempt is in flight.
+	sentAt time.Duration
 	// id is the request ID on the stream.
 	id               uint64
 	allowsForwarding bool

@@ -73,12 +73,14 @@ func (c *connection) serveStream(ctx context.Context) error {
 	// No request is sent before the node has answered a ping, so a stream that
 	// is refused or never served leaves no outcome unknown. The ping's sent_at_ms
 	// lets the node measure the delay of the first requests.
-	_ = stream.SendFrame(l.router.appendSubscription(l.appendSentAt(make([]byte, rpc.FrameHeaderSize), l.router.getNow())))
+	sentAt := l.router.getNow()
+	_ = stream.SendFrame(l.router.appendSubscription(l.appendSentAt(make([]byte, rpc.FrameHeaderSize), sentAt)))
 	first, err := stream.Recv()
 	if err != nil {
 		return err
 	}
 	c.silenceTimer.Stop()
+	l.router.path.addAnswer(sentAt, l.router.getNow(), false)
 	if l.hasFailedDial {
 		l.router.redials.releaseLinks()
 	}
@@ -205,7 +207,7 @@ func (c *connection) sendBatch() {
 	batch, size, remaining := takeBatch(c.unsent)
 	if len(batch) > 0 {
 		c.withdrawnSize -= sumLargeSizes(batch)
-		l.inFlight.addAttempts(batch)
+		l.inFlight.addAttempts(batch, l.router.getNow())
 		c.frame = l.encodeBatch(c.frame, batch, size)
 		l.router.batchCount.Add(1)
 		c.socket.Write(rpc.SealFrame(c.frame, 0))

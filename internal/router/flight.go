@@ -2,6 +2,7 @@ package router
 
 import (
 	"sync/atomic"
+	"time"
 
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -16,10 +17,11 @@ type flightTable struct {
 	freeIDs  []uint64
 }
 
-// addAttempts sets the ID of each attempt.
-func (t *flightTable) addAttempts(attempts []attempt) {
+// addAttempts sets the ID and the time of each attempt.
+func (t *flightTable) addAttempts(attempts []attempt, now time.Duration) {
 	for index := range attempts {
 		a := &attempts[index]
+		a.sentAt = now
 		if last := len(t.freeIDs) - 1; last >= 0 {
 			a.id, t.freeIDs = t.freeIDs[last], t.freeIDs[:last]
 			t.attempts[a.id] = *a

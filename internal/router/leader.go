@@ -193,7 +193,7 @@ func (s *shard) takeSearchTurn(c *call, now time.Duration) (target *link) {
 		*searchAt = now + maxSearchDelay
 		return nil
 	}
-	*searchAt = now + getBackoff(s.searchCount, min(max(maxRetryDelay, time.Duration(s.searchCount)*minRetryDelay), maxSearchDelay))
+	*searchAt = now + s.router.path.getRoundTrip(now) + getBackoff(s.searchCount, min(max(maxRetryDelay, time.Duration(s.searchCount)*minRetryDelay), maxSearchDelay))
 	s.searchCount++
 	table := s.router.table.Load()
 	nodeIDs, start := table.getReplicas(s.id), uint32(s.searchCount)

@@ -48,7 +48,8 @@ type link struct {
 	// unusableSince is 0 while the link is usable. receivedAt is the time of the latest answer.
 	unusableSince, receivedAt atomic.Int64
 	// pingedAt is 0, or the Router.sweptTime of the outstanding ping.
-	pingedAt atomic.Int64
+	// pingSentAt is the time of the latest ping, or of the first one of an outstanding series.
+	pingedAt, pingSentAt atomic.Int64
 	// progressAt is when a part of an incomplete frame last arrived.
 	progressAt atomic.Int64
 	// relay and searchAt serve all shards that the node leads, while it is unusable: see route.
@@ -175,11 +176,11 @@ func (l *link) enqueueAttempt(a attempt) {
 }
 
 // getPingDelay is longer for an overloaded node, whose load the pings of thousands of clients would raise by a quarter.
-func (l *link) getPingDelay() time.Duration {
+func (l *link) getPingDelay(now time.Duration) time.Duration {
 	if l.isShedding() {
-		return sheddingPingDelay
+		return l.router.path.extendDelay(sheddingPingDelay, now)
 	}
-	return pingDelay
+	return l.router.path.extendDelay(pingDelay, now)
 }
 
 // owesAnswer reports whether the connection may have bytes that the node has not acknowledged.
@@ -189,7 +190,7 @@ func (l *link) owesAnswer() bool {
 
 // checkLiveness is called while an answer from the started link is needed. It does nothing for a nil link.
 func (l *link) checkLiveness(now time.Duration) {
-	if !l.isUsable() || now-time.Duration(l.receivedAt.Load()) < l.getPingDelay() {
+	if !l.isUsable() || now-time.Duration(l.receivedAt.Load()) < l.getPingDelay(now) {
 		return
 	}
 	pingedAt := l.pingedAt.Load()
@@ -201,17 +202,34 @@ func (l *link) checkLiveness(now time.Duration) {
 	defer l.mutex.Unlock()
 	if l.pingedAt.CompareAndSwap(0, l.router.sweptTime.Load()) {
 		l.needsPing = true
+		l.pingSentAt.Store(int64(now))
 		l.router.pingCount.Add(1)
 		l.trigger.Fire()
+	} else if !l.router.path.confirmFailure(time.Duration(l.pingSentAt.Load()), now) {
+		// The link stays late, and gets the rest of the timeout again for when the path returns.
+		l.pingedAt.Store(l.router.sweptTime.Load() - int64(pingTimeout))
 	} else if l.pingedAt.Load() == pingedAt {
 		l.markUnusable(max(now-unusableTimeout, 1))
-		drop := l.dropConnection
-		time.AfterFunc(silenceTimeout, func() {
+		l.scheduleDrop(pingedAt, now)
+	}
+}
+
+// scheduleDrop ends the connection unless the ping of pingedAt is answered first. It requires l.mutex.
+// Each drop takes a turn, because the handshakes of all links at once would be a load of their own.
+func (l *link) scheduleDrop(pingedAt int64, now time.Duration) {
+	r, drop := l.router, l.dropConnection
+	runIfSilent := func(delay time.Duration, action func()) {
+		time.AfterFunc(delay, func() {
 			if l.socket.Load() != nil && l.pingedAt.Load() == pingedAt {
-				drop()
+				action()
 			}
 		})
 	}
+	runIfSilent(time.Duration(r.path.getSlowdown(now)*float64(silenceTimeout)), func() {
+		now := r.getNow()
+		delay, _ := r.redials.takeTurn(now)
+		runIfSilent(r.path.extendDelay(delay, now), drop)
+	})
 }
 
 // skipReconnectBackoff runs when a peer reports the node as leader.

@@ -20,7 +20,7 @@ const (
 	redialInterval = maxReconnectDelay / 4
 )
 
-// redialQueue orders a router's dials of nodes whose last dial has failed, so that their rate does not grow with the size of an outage.
+// redialQueue orders a router's dials of nodes whose last dial has failed or whose connection is silent, so that their rate does not grow with the size of an outage.
 //
 // Invariants:
 //   - A link has at most one turn, and turns are redialInterval apart.

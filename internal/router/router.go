@@ -91,7 +91,7 @@ type Router struct {
 	// sweepDueAt is 0 unless a sweep is scheduled.
 	sweepDueAt time.Duration
 	// sweptTime advances with each sweep, by at most maxSweptStep, and is never 0. Silence is measured in it, because
-	// a process that is paused or short of CPU may have unread answers.
+	// a process that is paused or short of CPU may have unread answers. It advances more slowly on a slow path.
 	sweptTime atomic.Int64
 	// hasConfirmedTime is set once clusterStartMs has come from a ready node.
 	hasConfirmedTime atomic.Bool
@@ -103,6 +103,7 @@ type Router struct {
 	outstandingUnitShift int
 	fullMessage          string
 	retryBudget          retryBudget
+	path                 pathMonitor
 	redials              redialQueue
 	// standbyDialAt is the time before which no standby of a responsive leader is dialed.
 	standbyDialAt         atomic.Int64

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -98,7 +99,11 @@ func (l *link) updateTrigger() (mustFire bool) {
 	s := &l.shedder
 	count := s.shared.count.Load()
 	if count == 0 || l.router.getNow() > time.Duration(s.shedsUntil.Load()) {
-		return l.trigger.Update(len(l.queue), int(l.inFlight.count.Load()))
+		pendingCount := int(l.inFlight.count.Load())
+		if delay := l.router.getBatchDelay(); delay > 0 && pendingCount > 0 {
+			return l.trigger.UpdateWithLimits(len(l.queue), math.MaxInt, delay)
+		}
+		return l.trigger.Update(len(l.queue), pendingCount)
 	}
 	return l.trigger.UpdateWithLimits(len(l.queue), len(l.queue)+int(count)-int(s.shared.callCount.Load()), sheddingBatchDelay)
 }

@@ -37,8 +37,19 @@ func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt) [
 	isAnswer := len(batch.Responses) > 0 || len(batch.Leaders) == 0 || batch.NodeId != 0 || batch.Routing != nil
 	answered = l.inFlight.takeAnswered(batch.Responses, answered)
 
+	var sentAt time.Duration
+	for index := range answered {
+		sentAt = max(sentAt, answered[index].sentAt)
+	}
+
 	l.mutex.Lock()
 	if isAnswer {
+		// A ping during a dial or from an earlier connection measures no round trip.
+		wasPinged := l.pingedAt.Load() != 0 && l.socket.Load() != nil
+		if wasPinged && len(answered) == 0 {
+			sentAt = time.Duration(l.pingSentAt.Load())
+		}
+		l.router.path.addAnswer(sentAt, now, wasPinged)
 		l.receivedAt.Store(int64(now))
 		l.pingedAt.Store(0)
 	} else if l.pingedAt.Load() != 0 {

@@ -57,7 +57,7 @@ func (r *Router) skipVisit(active activeShard, now time.Duration) (isQuiet bool)
 
 // checkAnswers pings a link on which an attempt has waited, if it is silent.
 func (l *link) checkAnswers(standby *link, waited, now time.Duration) {
-	if waited >= l.getPingDelay() || l.pingedAt.Load() != 0 {
+	if waited >= l.getPingDelay(now) || l.pingedAt.Load() != 0 {
 		l.checkLiveness(now)
 		// If the standby has failed too, no push would come. A node that is only slow answers before the next sweep.
 		if l.getPingAge() > 0 {
@@ -160,7 +160,7 @@ func (r *Router) runSweeps() {
 			return
 		}
 		now := r.getNow()
-		r.sweptTime.Add(int64(min(now-sweptAt, maxSweptStep)))
+		r.sweptTime.Add(int64(float64(min(now-sweptAt, maxSweptStep)) / r.path.getSlowdown(now)))
 		sweptAt = now
 		r.mutex.Lock()
 		lateness := now - cmp.Or(r.sweepDueAt, now)
@@ -262,7 +262,7 @@ func (s *shard) checkAttempt(c *call, now time.Duration) {
 	switch isUsable := c.link.isUsable(); {
 	case c.acceptsFollower:
 		if c.link.isResponsive() {
-			if waited < slowReadDelay<<c.slowShift || c.link.isTransferring(now) {
+			if waited < s.router.path.extendDelay(slowReadDelay<<c.slowShift, now) || c.link.isTransferring(now) {
 				return
 			}
 			c.slowLink, c.slowShift = c.link, min(c.slowShift+slowShiftStep, maxSlowShift)
@@ -272,7 +272,7 @@ func (s *shard) checkAttempt(c *call, now time.Duration) {
 		s.router.retryCount.Add(1)
 	case !isUsable && c.withdrawUnsent():
 	case s.leader.isUsable():
-		if c.link != s.leader && waited >= pingDelay {
+		if c.link != s.leader && waited >= s.router.path.extendDelay(pingDelay, now) {
 			s.withdrawIfSafe(c)
 		}
 	case !isUsable && now >= *s.getSearchTime(c) && (c.link != s.leader || !s.hasWaitingCall()):

@@ -1,0 +1,86 @@
+package router
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A wait is slow from roundTripFactor times the path's round trip, which allows for a retransmission.
+	roundTripFactor = 4
+	// maxSlowdown bounds the factor by which a slow path extends the timeouts of a ping.
+	maxSlowdown = 16
+	// roundTripLifetime ends a round trip that no answer has renewed.
+	roundTripLifetime = 10 * time.Second
+	// While no link answers, one link per unprovenInterval is taken for failed, and all are after maxUnprovenTime.
+	unprovenInterval, maxUnprovenTime = 2500 * time.Millisecond, 10 * time.Second
+)
+
+// pathMonitor tells a failed node from a delay that all links share, such as a queue at this machine's network interface.
+// Pings, searches and handshakes would only lengthen that queue. It takes no lock, and a race costs one sample.
+//
+// Invariants:
+//   - A link is taken for failed only after another has answered a later message. A shared queue cannot cause that order.
+//     The exception is for a path that answers nothing, because only a new connection then shows that it has returned.
+//   - Only a link that was pinged raises roundTrip, because a node that is slow to commit answers pings at once. Any link lowers it.
+type pathMonitor struct {
+	// provenAt is when the latest message that has an answer was sent.
+	provenAt, roundTrip atomic.Int64
+	// silentAt is when a ping was last overdue without a later answer, and unprovenAt when such a link was last taken for
+	// failed. Both belong to the sweeps, and are 0 at first.
+	silentAt, unprovenAt time.Duration
+}
+
+func (p *pathMonitor) addAnswer(sentAt, now time.Duration, wasPinged bool) {
+	if int64(sentAt) <= p.provenAt.Load() {
+		return
+	}
+	if roundTrip := p.getRoundTrip(now); wasPinged || now-sentAt < roundTrip {
+		p.roundTrip.Store(int64(now - sentAt))
+	} else if roundTrip == 0 && p.roundTrip.Load() != 0 {
+		p.roundTrip.Store(0)
+	}
+	p.provenAt.Store(int64(sentAt))
+}
+
+func (p *pathMonitor) getRoundTrip(now time.Duration) time.Duration {
+	if roundTrip := time.Duration(p.roundTrip.Load()); now-time.Duration(p.provenAt.Load()) < roundTrip+roundTripLifetime {
+		return roundTrip
+	}
+	return 0
+}
+
+// extendDelay returns the wait after which an answer is late, which is delay on a fast path.
+func (p *pathMonitor) extendDelay(delay, now time.Duration) time.Duration {
+	return max(delay, roundTripFactor*p.getRoundTrip(now))
+}
+
+// getSlowdown returns the factor, from 1 to maxSlowdown, by which silence counts less.
+func (p *pathMonitor) getSlowdown(now time.Duration) float64 {
+	return min(float64(p.extendDelay(pingDelay, now))/float64(pingDelay), maxSlowdown)
+}
+
+// getBatchDelay returns 0, or on a slow path the time for which a request waits for others while its link has unanswered ones.
+// The packets then fall as the queue grows. With one per request, it would drain only at the rate of the path's spare capacity.
+func (r *Router) getBatchDelay() time.Duration {
+	if r.path.roundTrip.Load() < int64(pingDelay) {
+		return 0
+	}
+	return r.path.getRoundTrip(r.getNow()) / roundTripFactor
+}
+
+// confirmFailure reports whether a link whose ping of pingSentAt is overdue may be taken for failed.
+func (p *pathMonitor) confirmFailure(pingSentAt, now time.Duration) bool {
+	switch {
+	case now-pingSentAt >= maxUnprovenTime:
+		return true
+	case p.provenAt.Load() >= int64(pingSentAt):
+		// After the whole path has lost packets, TCP's backoff holds each connection for up to as long again.
+		return p.silentAt < pingSentAt || now-p.silentAt > min(p.silentAt-pingSentAt, unprovenInterval)+unusableTimeout
+	}
+	if p.silentAt = now; p.unprovenAt != 0 && now-p.unprovenAt < unprovenInterval {
+		return false
+	}
+	p.unprovenAt = now
+	return true
+}
