@@ -12,6 +12,8 @@ import (
 type Leader struct {
 	NodeID uint32
 	Term   uint64
+	// IsTransfer is set if the previous leader still serves clients, and so redirects them itself.
+	IsTransfer bool
 }
 
 // Table holds the latest leader of each shard that has a replica on this node. It is safe for concurrent use.

@@ -8,6 +8,7 @@ import (
 	"github.com/dorellpay/onelog/internal/leaders"
 	"github.com/dorellpay/onelog/internal/shard"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
+	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -54,8 +55,19 @@ func (w *worker) addReplica(shardID uint32, applied *nodev1.AppliedState, log lo
 func (w *worker) publishLeader(hosted *hostedReplica) {
 	if nodeID := hosted.GetLeaderNodeID(); nodeID != 0 && hosted.GetShard() != keyspace.MetadataShard {
 		hosted.publishedTerm = hosted.GetTerm()
-		w.store.node.leaders.SetLeader(hosted.GetShard(), leaders.Leader{NodeID: nodeID, Term: hosted.publishedTerm})
+		table := w.store.node.leaders
+		isTransfer := w.store.servesClients(table.GetLeader(hosted.GetShard()).NodeID)
+		table.SetLeader(hosted.GetShard(), leaders.Leader{NodeID: nodeID, Term: hosted.publishedTerm, IsTransfer: isTransfer})
 	}
+}
+
+// servesClients reports whether a node is this one, or a fit peer that is not silent. It is false for 0.
+func (s *store) servesClients(nodeID uint32) bool {
+	if nodeID == 0 || nodeID == s.identity.NodeId {
+		return nodeID != 0
+	}
+	peer := s.transport.GetPeer(nodeID)
+	return !peer.IsSuspect() && peer.GetFlags()&transport.FlagUnfit == 0
 }
 
 func (w *worker) removeReplica(hosted *hostedReplica) {

@@ -53,7 +53,7 @@ func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt) [
 		l.receivedAt.Store(int64(now))
 		l.pingedAt.Store(0)
 	} else if l.pingedAt.Load() != 0 {
-		// The node may have sent the push in the answer to the ping.
+		// A node of release 992f56b7 may have sent the push in the answer to the ping.
 		l.needsPing = true
 		l.trigger.Fire()
 	}

@@ -27,6 +27,8 @@ const (
 //   - A stream queues no push. It holds the sequence number of the last snapshot that it has sent, and its
 //     next batch has the changes if it is one snapshot behind, and otherwise all leaders.
 //   - A snapshot is immutable, and shared by all streams.
+//   - Only a change that is no transfer causes a batch. A transfer waits for the stream's next one, because the
+//     leaders of a returning zone would otherwise send each client several times as many packets as its requests do.
 //   - A push is a hint. Only a shard's leader serves a request, so a wrong or lost push costs time alone.
 type leaderPublisher struct {
 	snapshot atomic.Pointer[leaderSnapshot]
@@ -43,7 +45,8 @@ type leaderSnapshot struct {
 
 // subscription is what a stream has asked for apart from responses.
 type subscription struct {
-	isSubscribed atomic.Bool
+	// hasPing is set from a ping until the next batch.
+	isSubscribed, hasPing atomic.Bool
 	// routingRequest is nil, or the latest unanswered RequestBatch.get_routing.
 	routingRequest atomic.Pointer[onelogv1.GetRoutingRequest]
 	// sentSequence belongs to the stream's sender.
@@ -63,12 +66,13 @@ func (p *leaderPublisher) publishLeaders(table *leaders.Table, closed <-chan str
 		current := table.CopyLeaders()
 		changes := groupLeaders(current, previous)
 		p.snapshot.Store(&leaderSnapshot{sequence: sequence, all: groupLeaders(current, nil), changes: changes})
+		isUrgent := hasFailover(current, previous)
 		if previous = current; len(changes) == 0 {
 			continue
 		}
 		subscribers := p.listSubscribers()
-		for _, queue := range subscribers {
-			queue.requestPong()
+		for index := 0; isUrgent && index < len(subscribers); index++ {
+			subscribers[index].requestPong()
 		}
 		select {
 		case <-time.After(time.Duration(len(subscribers)) * pausePerSubscriber):
@@ -76,6 +80,15 @@ func (p *leaderPublisher) publishLeaders(table *leaders.Table, closed <-chan str
 			return
 		}
 	}
+}
+
+func hasFailover(current, previous map[uint32]leaders.Leader) bool {
+	for shardID, leader := range current {
+		if leader != previous[shardID] && !leader.IsTransfer {
+			return true
+		}
+	}
+	return false
 }
 
 // groupLeaders returns the entries of current that previous lacks, in one message per node.
@@ -117,6 +130,7 @@ func (p *leaderPublisher) addSubscriber(ctx context.Context, queue *responseQueu
 
 // handleSubscription records what a ping asks for. The pong that follows carries it.
 func (r *streamReceiver) handleSubscription(ping *onelogv1.RequestBatch) {
+	r.queue.subscription.hasPing.Store(true)
 	if ping.GetRouting != nil {
 		r.queue.subscription.routingRequest.Store(&onelogv1.GetRoutingRequest{KnownVersion: ping.GetRouting.KnownVersion})
 	}
@@ -144,6 +158,10 @@ func (s *Server) addRouting(batch *onelogv1.ResponseBatch, queue *responseQueue)
 			batch.Leaders = snapshot.changes
 		}
 		state.sentSequence = snapshot.sequence
+	}
+	// The node ID tells the answer to a ping from a push.
+	if state.hasPing.Load() && state.hasPing.Swap(false) && batch.Leaders != nil {
+		batch.NodeId = s.config.GetNodeID()
 	}
 	if batch.Routing == nil && batch.Leaders == nil {
 		return 0

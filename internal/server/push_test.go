@@ -130,3 +130,24 @@ func TestFramed_AnswersClusterIDZeroWithTheRoutingAlone(t *testing.T) {
 		require.Empty(t, c.TakeWrites())
 	})
 }
+
+func TestPush_OfATransferWaitsForTheAnswerToAPing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := servertest.StartCluster(t)
+		client := dialRaw(t, c, preamble, subscriptionFrame)
+		client.readFrame()
+		for term := uint64(1); term <= 3; term++ {
+			c.Nodes[1].Leaders.SetLeader(1, leaders.Leader{NodeID: 2, Term: term, IsTransfer: true})
+			time.Sleep(time.Second)
+		}
+		client.sendParts(pingFrame)
+		batch, _ := client.readFrame()
+		require.Equal(t, map[uint32]leaders.Leader{1: {NodeID: 2, Term: 3}}, listLeaders(batch))
+		require.EqualValues(t, 1, batch.NodeId)
+
+		c.Nodes[1].Leaders.SetLeader(1, leaders.Leader{NodeID: 3, Term: 4})
+		batch, _ = client.readFrame()
+		require.Len(t, batch.Leaders, 1)
+		require.Zero(t, batch.NodeId)
+	})
+}

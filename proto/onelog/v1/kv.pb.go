@@ -2165,7 +2165,7 @@ type ResponseBatch struct {
 	// The node is stopping, or has refused a late request without a timeout. Close the sending
 	// side and use a new stream. The node answers all earlier requests before it ends this one.
 	Draining bool `protobuf:"varint,2,opt,name=draining,proto3" json:"draining,omitempty"`
-	// The Routing.Node.id of the sender, in the first batch of a stream. Older releases omit it.
+	// The Routing.Node.id of the sender, in the first batch of a stream, and in one with leaders that answers a ping. Older releases omit it.
 	NodeId uint32 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Answers RequestBatch.get_routing, unless the node has joined no cluster.
 	Routing *Routing `protobuf:"bytes,4,opt,name=routing,proto3" json:"routing,omitempty"`
