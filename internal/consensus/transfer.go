@@ -18,6 +18,8 @@ const (
 	loadedSpacingTicks = 5 * stableTicks
 	// cutLinkTicks exceeds the time in which all voters notice that a node has stopped or started.
 	cutLinkTicks = 2 * stableTicks
+	// maxDrainTicks bounds the wait of a transfer for the leader's own commits, which holds reads too.
+	maxDrainTicks = 2 * stableTicks
 )
 
 // transfer is a leadership transfer. New requests wait from its start, and the
@@ -27,7 +29,7 @@ type transfer struct {
 	nodeID  uint32
 	started bool
 
-	ticks, cooldownTicks, throttledTicks, cutLinkTicks int
+	ticks, drainTicks, cooldownTicks, throttledTicks, cutLinkTicks int
 	// deferredTicks counts down to the next transfer to a preferred member.
 	deferredTicks int
 }
@@ -93,7 +95,12 @@ func (g *Group) advanceTransfer() {
 func (g *Group) tickTransfer() (busy bool) {
 	t := &g.leader.transfer
 	if t.nodeID != 0 {
-		t.ticks++
+		// An overloaded leader needs long for the entries in flight. New writes would wait for those anyway, so that is no failure.
+		if !t.started && g.appliedIndex != g.log.lastIndex && t.drainTicks < maxDrainTicks {
+			t.drainTicks++
+		} else {
+			t.ticks++
+		}
 		if target := g.findMemberOnNode(t.nodeID); target == nil || !target.isLive() || t.ticks >= stableTicks || (!t.started && t.ticks > retryTicks) {
 			*t = transfer{cooldownTicks: stableTicks}
 		}

@@ -63,3 +63,17 @@ func TestThrottledLeader_YieldsOnlyToAMajorityThatIsNotThrottled(t *testing.T) {
 	}
 	require.True(t, leader.IsTransferring())
 }
+
+func TestTransfer_WaitsForSlowCommitsUpToALimit(t *testing.T) {
+	for delayTicks, expectedLeaderID := range map[int]uint32{maxDrainTicks: 2, maxDrainTicks + retryTicks + 1: 1} {
+		g, leader := newLedGroup(t)
+		g.submitOperation(1, "value")
+		leader.Process()
+		require.NoError(t, leader.TransferLeadership(2))
+		for range delayTicks {
+			leader.tickTransfer()
+		}
+		g.runUntilIdle(deliverAll)
+		require.Equal(t, expectedLeaderID, g.hosts[3].replica.GetLeaderNodeID(), "commit after %d ticks", delayTicks)
+	}
+}

@@ -41,6 +41,8 @@ const (
 	// A lagging node is at its limit, whatever its counters show. Its utilization counts as minLagFactor to maxLagFactor times
 	// its peers', at which it keeps one shard. The lower bound is squared with each move that has not ended the lag.
 	minLagFactor, maxLagFactor = 1.1, 3.5
+	// backlogSlowdown takes half of the shards from a node whose requests wait for over maxWaitingTime.
+	backlogSlowdown = 1.5
 
 	// shareInterval separates two moves in the cluster, because each sends the topology to all nodes and clients.
 	shareInterval = 2 * time.Second
@@ -211,6 +213,9 @@ func (p *Planner) estimateUtilization(node *nodeState) float64 {
 	if !node.load.isOverloaded() && peerUtilization < busyUtilization {
 		// A queue shows only that the capacity is exceeded. Without one, the latency shows the node's speed.
 		slowdown = share.latencyRatio
+	} else if node.load.latency > max(maxWaitingTime.Seconds(), 2*p.findPeerMedian(node, getLatency)) {
+		// Small steps would take until its callers time out. Its peers return any surplus within seconds.
+		slowdown = max(slowdown, backlogSlowdown)
 	}
 	factor := max(1/peerUtilization, math.Pow(minLagFactor, math.Exp2(float64(share.moveCount))), math.Pow(slowdown, float64(1+share.moveCount)))
 	return max(share.utilization, peerUtilization*min(factor, maxLagFactor))
