@@ -5,6 +5,8 @@ status: current
 ---
 # Credits instead of an admission ratio
 
+[One rule](one-admission-rule.md) has since replaced the conditions for the start and the end of a limit.
+
 ## Problem
 
 With [the ratio](overload-goodput.md), real processes at three times the capacity kept 36 to 100% of their goodput, at a p99 of 163 to 1,360 ms. Its model had predicted 98%.

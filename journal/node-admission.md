@@ -5,6 +5,8 @@ status: current
 ---
 # One admission controller per node, and a ratio for its clients
 
+[One rule](one-admission-rule.md) has since replaced the conditions for the start and the end of a limit.
+
 ## Problem
 
 At three times the capacity one client kept its goodput, and 60 clients lost all of it, as timeouts with an unknown outcome.

@@ -5,6 +5,8 @@ status: current
 ---
 # Overload: a bound on the delay, deadlines and fair shares
 
+[One rule](one-admission-rule.md) has since replaced the conditions for the start and the end of a limit.
+
 ## Problem
 
 The [first limiter](overload.md) held 200 ms of work, and at least 32 requests per shard and client. With 4 clients and 167 shards that minimum alone was

@@ -5,6 +5,8 @@ status: current
 ---
 # A slowdown failed requests long before their deadline
 
+[One rule](one-admission-rule.md) has since replaced the conditions for the start and the end of a limit.
+
 **Found by** the [runs with stalled disks](client-deadlines.md), in 2 of 9. A script showed it: a node forwards 200 puts per second with a timeout of 60 s,
 and its link to the leader carries 1 Mbit/s for 12 s. In three of five runs, 1,138 to 1,372 of 3,400 puts failed with `client_backlog`. None failed in the other two, which were not traced, or in one run without the limit.
 

@@ -5,6 +5,8 @@ status: current
 ---
 # An overload with gaps in its arrivals was never limited
 
+[One rule](one-admission-rule.md) has since replaced the conditions for the start and the end of a limit.
+
 **Found by** an independent check by a model.
 
 **How it showed.** A node forwarded 200 puts per second with a timeout of 12 s, over a link that carried about 55. The caller sent nothing for 0.5 s of every 5 s. From 25 to 45 s of the slowdown, no put succeeded

@@ -9,8 +9,8 @@ import (
 const (
 	// updateInterval is the least time between two samples of a backlog.
 	updateInterval = 50 * time.Millisecond
-	// QueueDelay is the least wait that counts as a queue.
-	QueueDelay = 33 * time.Millisecond
+	// queueDelay is the least wait that counts as a queue.
+	queueDelay = 33 * time.Millisecond
 	// minBacklogCount requests are no queue at any speed.
 	minBacklogCount = 32
 	// A rise exceeds the backlog's maximum by 1/marginDivisor. A burst or a pause causes fewer than lastingRiseCount of them.
@@ -72,7 +72,7 @@ type growth struct {
 	risenAt time.Duration
 }
 
-// detector applies the one rule of admission: a node is overloaded if its backlog keeps growing while it serves requests,
+// detector applies the one rule of admission: a node is overloaded if its backlog keeps growing while it is not stalled,
 // and is more than it can expect to drain in time.
 //
 //   - A pause, a burst and a closed loop start at their highest backlog, and so do not keep growing. The largest burst does not count.
@@ -113,7 +113,7 @@ func (d *detector) addSample(ended period, current depth, baseLatency time.Durat
 		}
 	}
 	seconds, arrivalCount := g.duration.Seconds(), max(float64(g.servedCount)+total.getCount(rate)-g.start.getCount(rate), 0)
-	isShort := total.getCount(rate) <= minBacklogCount+rate*(baseLatency+QueueDelay).Seconds()
+	isShort := total.getCount(rate) <= minBacklogCount+rate*(baseLatency+queueDelay).Seconds()
 	// An overload can arrive in batches, whose gaps are shorter than their backlog.
 	if isShort || (g.duration-g.risenAt).Seconds() > max(lastingTime.Seconds(), g.peak.getCount(rate)/rate) {
 		d.recordUsualArrivals(arrivalCount, seconds)
@@ -123,7 +123,7 @@ func (d *detector) addSample(ended period, current depth, baseLatency time.Durat
 	if usualCount := d.usualRate*seconds + d.missingCount; arrivalCount > surgeFactor*usualCount+2*math.Sqrt(usualCount) {
 		allowedDelay = min(allowedDelay, time.Duration(g.start.getCount(rate)/rate*float64(time.Second))+minOverloadDelay)
 	}
-	return hasRisen && ended.servedCount > 0 && g.riseCount >= lastingRiseCount && g.peak.getCount(rate)-g.burst.getCount(rate) > rate*allowedDelay.Seconds()
+	return hasRisen && g.riseCount >= lastingRiseCount && g.peak.getCount(rate)-g.burst.getCount(rate) > rate*allowedDelay.Seconds()
 }
 
 func (d *detector) recordUsualArrivals(arrivalCount, seconds float64) {

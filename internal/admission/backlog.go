@@ -97,7 +97,7 @@ func (b *backlog) finishInterval(duration time.Duration, hasCredits bool) (isOve
 	b.current.duration += duration
 	b.markStalledShards(b.current.servedCount > 0)
 	ended := b.current
-	if ended.servedCount == 0 && b.activeCount > 0 && b.socketDelay < QueueDelay {
+	if ended.servedCount == 0 && b.activeCount > 0 && b.socketDelay < queueDelay {
 		// The node is stalled, and not too busy. The whole stall becomes one sample.
 		return false
 	}

@@ -137,7 +137,7 @@ func (c *Controller) recordRefusals(client *Client, count uint64) {
 
 // RecordOverdue counts a request whose timeout has passed before it was read, if this node has delayed it.
 func (c *Controller) RecordOverdue(request Request, now time.Duration) {
-	if request.TransitDelay < QueueDelay {
+	if request.TransitDelay < queueDelay {
 		return
 	}
 	c.mutex.Lock()
@@ -145,6 +145,7 @@ func (c *Controller) RecordOverdue(request Request, now time.Duration) {
 	c.recordArrival(&request, now)
 	c.recordRefusals(request.Client, 1)
 	c.getBacklog(request.IsRead).current.lostCount++
+	c.credits.recordResult(&request, false, now-request.TransitDelay, now)
 }
 
 func (c *Controller) recordArrival(request *Request, now time.Duration) {
@@ -162,10 +163,14 @@ func (c *Controller) AdmitRequest(request Request, now time.Duration) (isAdmitte
 	defer c.mutex.Unlock()
 	c.recordArrival(&request, now)
 	selected := c.getBacklog(request.IsRead)
-	if c.credits.isActive() && (selected.isLate(&request) || c.credits.isExceededBy(request.Client, now)) {
+	if isLate := c.credits.isActive() && selected.isLate(&request); isLate || c.credits.isExceededBy(request.Client, now) {
+		if isLate {
+			// The refusal returns the credit, which would otherwise cause another refusal in each round trip.
+			request.Client.resumeAt = now + targetQueueDelay
+		}
 		c.recordRefusals(request.Client, 1)
 		c.credits.limitedAt = now
-		c.credits.recordResult(&request, false, now, now)
+		c.credits.recordResult(&request, false, now-request.TransitDelay, now)
 		return false
 	}
 	selected.addRequests(request.Shard, 1)

@@ -129,11 +129,15 @@ func (w *creditWindow) recordResult(request *Request, isServed bool, sentAt, now
 		// The latency says nothing about this window until the backlog from before it has drained.
 		w.round = round{startAt: now}
 	}
+	participantDelay := min(request.ParticipantDelay, now-sentAt)
 	if !isServed {
-		return
+		if now-sentAt <= target {
+			return
+		}
+		// A queue has made it late, whatever the utilization and the votes show.
+		participantDelay, w.round.hasLateRequest = now-sentAt, true
 	}
 	w.round.servedCount, w.round.totalLatency = w.round.servedCount+1, w.round.totalLatency+now-sentAt
-	participantDelay := min(request.ParticipantDelay, now-sentAt)
 	w.round.participantDelay += participantDelay
 	if sentAt < w.round.startAt {
 		return
@@ -168,6 +172,10 @@ func (w *creditWindow) finishRound(now time.Duration) {
 	step := min(max(math.Pow(float64(target)/float64(max(latency, 1)), exponent), minWindowStep), maxWindowStep-(maxWindowStep-maxBusyStep)*w.queueShare)
 	if isAtMinimum {
 		step = max(step, 1)
+	}
+	if w.round.hasLateRequest {
+		// The served requests are then only the fastest.
+		step = min(step, 1)
 	}
 	window := w.window
 	if isFilled := w.limitedAt > w.round.startAt; !isFilled && latency > target {

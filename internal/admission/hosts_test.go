@@ -238,3 +238,43 @@ func TestController_CountsTheQueueOfAParticipantInFullOnIdleNodes(t *testing.T) 
 		require.Less(t, totalLatency/time.Duration(servedCount), 2*targetQueueDelay, "%d homes", homeCount)
 	}
 }
+
+func TestController_CutsTheWindowIfAllRequestsTimeOut(t *testing.T) {
+	controller := Controller{GetUtilization: func() float64 { return 0.2 }}
+	request, now := Request{Client: new(Client), Timeout: 500 * time.Millisecond}, time.Hour
+	controller.AdmitRequest(request, now)
+	controller.credits.setWindow(100, now)
+	controller.review.startAt = now
+	for range 10 {
+		admittedAt, admittedCount := now+2*updateInterval, 0
+		for range 200 {
+			controller.RecordShed(request.Client, 1, admittedAt)
+			if controller.AdmitRequest(request, admittedAt) {
+				admittedCount++
+			}
+		}
+		now = admittedAt + request.Timeout
+		for range admittedCount {
+			controller.FinishRequest(request, ResultRefused, admittedAt, now)
+		}
+	}
+	require.True(t, controller.HasCredits())
+	require.Less(t, controller.credits.window, 100.0)
+}
+
+// A process that lacks CPU time reads its sockets unevenly, and seems idle.
+func TestController_KeepsTheWindowWhileMostRequestsAreLate(t *testing.T) {
+	controller := Controller{GetUtilization: func() float64 { return 0.2 }}
+	fresh, late, now := Request{Client: new(Client)}, Request{Client: new(Client), TransitDelay: time.Second}, time.Hour
+	controller.AdmitRequest(fresh, now)
+	controller.credits.setWindow(10, now)
+	controller.review.startAt = now
+	for range 3000 {
+		now += time.Millisecond
+		require.False(t, controller.AdmitRequest(late, now))
+		if controller.AdmitRequest(fresh, now) {
+			controller.FinishRequest(fresh, ResultServed, now, now)
+		}
+	}
+	require.LessOrEqual(t, controller.credits.window, 10.0)
+}

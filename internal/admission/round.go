@@ -13,6 +13,8 @@ type round struct {
 	totalLatency time.Duration
 	// participantDelay is the part of totalLatency in the queues of other shards.
 	participantDelay time.Duration
+	// hasLateRequest is set once a request has been refused, or has timed out, after more than the target latency.
+	hasLateRequest bool
 }
 
 // latencyMean has the mean of latencies, and the mean in which each is weighted by itself.

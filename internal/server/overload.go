@@ -62,17 +62,13 @@ func newBacklogError() *onelogv1.Error {
 	return request.NewRefusalError(request.ReasonNodeBacklog, "requests arrive faster than the node finishes them")
 }
 
-// getSocketDelay returns the part of transitDelay that is a queue of this node. While the node reads promptly,
-// the cause is the network or the client's clock, and no refusal would shorten it.
+// getSocketDelay returns the part of transitDelay that is a queue of this node, which began after its loop last had
+// no input. The cause of the rest is the client, its clock or the network, and no refusal would shorten it.
 func (c *caller) getSocketDelay(transitDelay time.Duration) time.Duration {
 	if c.getInputLag == nil || transitDelay < time.Millisecond {
 		return 0
 	}
-	if lag := c.getInputLag(); lag < admission.QueueDelay {
-		return min(lag, transitDelay)
-	}
-	// This includes the wait at the sender behind a full socket, and shows whether the backlog of a pause is shrinking.
-	return transitDelay
+	return min(c.getInputLag(), transitDelay)
 }
 
 func (e *exchange) classifyRequest() {

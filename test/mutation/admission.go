@@ -36,7 +36,7 @@ var admissionMutations = []mutation{
 	},
 	{
 		name:         "network_delay_counts_as_backlog",
-		replacements: []replacement{{"internal/server/overload.go", "lag < admission.QueueDelay", "lag < 0"}},
+		replacements: []replacement{{"internal/server/overload.go", "min(c.getInputLag(), transitDelay)", "transitDelay"}},
 		tests:        []testName{{"internal/server", "TestOverload_IsNotInferredFromASlowerNetwork"}},
 	},
 	{
