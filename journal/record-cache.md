@@ -26,7 +26,7 @@ A flush adds its records on every replica, so a new leader's cache is warm. A wo
 only a key that no memtable has, and a flush changes only keys that the frozen memtable still has. A snapshot gives the shard a new owner ID instead of a scan.
 
 Whole holds of 200 bytes would evict the balances within minutes. A condition on the version needs only the record's header, so entries above 160 bytes keep just that.
-A flush adds no new key with a TTL.
+A flush adds no new key with a TTL, and [evicts little for new keys](bulk-load-cost.md).
 
 ## Result
 

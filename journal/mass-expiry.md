@@ -1,0 +1,37 @@
+---
+kind: bug
+area: overload
+status: current
+---
+# Holds that expired together slowed all writes
+
+An independent check by a model let 1.5 million holds expire within a second. The p50 of unrelated writes rose from 6 to 210 ms. It also found that 512,000 blocked holds delayed the other refunds of their shard by up to 10 s.
+
+## Causes
+
+Each shard began a sweep of 256 records as soon as its last one was applied. So 167 shards kept 43,000 expiries in the queues of the requests. And all blocked records were repeated at the same multiple of 5 s, ahead of every later timer.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| Two sweeps per worker | The check's patch: a p50 of 9 ms, but the refunds took 16 s instead of 11. With a few due records in each shard, every sweep would wait for all others |
+| **A window of records per worker, which shards take in turn** | A sweep reserves twice what the last one found, from 16 to 256. The window has 512 records, and two more per request in progress, or saturated writes could create holds faster than they expire |
+| Also wait for the [slowest replica](bulk-pacing.md) | Not built. A follower that always lags would delay refunds without a bound, while their bytes are bounded by the holds that exist |
+| Spread the retries of blocked records by a hash of the key | Not built. 512,000 in 5 s are about all that a shard can do |
+| **Repeat 256 blocked records per 25 ms** | Other refunds were at most 0.1 s late |
+
+| | Before | After |
+|---|---|---|
+| Write p50 during the expiry, ms | 78, 89 | 10, 9, 9 |
+| Seconds until all were refunded | 11, 11 | 13, 12, 11 |
+| `hold` at saturation: p99 of the refunds' delay, ms | 191 | 120 |
+
+The p50 is 1 to 2 ms without the expiry, and the five nodes share 8 cores, which the refunds keep busy.
+
+## Cost
+
+A corrected counter releases its blocked records within 5 s plus 1 s per 10,000 of them, instead of within 5 s. Beyond 256 blocked records, several timers of one key may not merge.
+A sweep counts in the window for 100 ms at most, so that a stalled shard does not keep it. With commits slower than that, the window no longer bounds the sweeps.
+
+The tests are `TestSweeps_OfAWorkerTakeTurnsInItsWindow`, `TestSweep_LeavesTheWindowIfItStallsOrItsLeadershipEnds` and `TestOnExpiry_DoesNotWaitForTheRetriesOfAllBlockedRecords`.
