@@ -28,7 +28,7 @@ The preload fails only if none of its requests has finished for 2 minutes. It al
 
 ## What the first version missed
 
-1. **A new leader ignored the slow follower.** Its `Match` is 0 until it answers the first probe, which looked like the need for a snapshot. Two of three runs with six generators had one snapshot. With the test on `Next`, none of nine had.
+1. **A new leader ignored the slow follower.** Its `Match` is 0 until it answers the first probe, which looked like the need for a snapshot. Two of three runs with six generators had one snapshot. With the test on `Next`, none of six had.
 2. **A saturated leader ticks rarely,** so 4 ticks can be tens of megabytes. A congested link now counts at once.
 3. **Probes were repeated in full.** While a follower is throttled, each tick sends a heartbeat, and each response repeated a probe of up to 512 KiB, which a full follower drops. Four leaders sent it about 200 MB in one second,
    and queues of 48 MiB overflowed. I first blamed the congested link alone, and frames were still dropped. Logging every append showed the throttled follower. Both now get 8 KiB, or one entry.
