@@ -42,7 +42,7 @@ Each row is one run, two clusters shared the host in those with 5 nodes, and rat
 | 10, concentrated, credit | After | 10 s | 28,500 | 19,300 (68%) | 0 | 22 and 72 ms |
 
 **This load saturates every leader before the shared account's, so the previous code does not collapse under it on dedicated cores.** It sheds the other keys instead. With ten spread nodes on three shared cores it fell to 32%.
-The new code kept 102 and 106% there, but 73% in a run of 60 s whose onset took 10 s. Five concentrated nodes on the shared machine kept 96% for 60 s.
+The new code kept 102 and 106% there, but 73% in a run of 60 s whose onset took 10 s, and 109% for 60 s once timed-out requests moved the window too. The table precedes that change. Five concentrated nodes on the shared machine kept 96% for 60 s.
 
 ## What is not met
 
