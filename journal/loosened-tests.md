@@ -10,10 +10,10 @@ status: open
 | Test | Now |
 |---|---|
 | The erasure simulation ran one seed | It runs four again, and passes. They take 35 core-seconds, from 13 |
-| The relay past a cut link got 1,100 ms instead of 850 | The [smaller client](small-client.md) misses 850 ms. `TestExpectedFailure_RelaysPastCutLinkWithin850ms` shows that |
+| The relay past a cut link got 1,100 ms instead of 850 | It has 850 ms again, since a silent link is [unusable sooner](stalled-connection-after-partition.md) |
 | The handler queue had to refuse from a delay of 100 ms instead of 60 | It [refuses only above 60 ms](credits.md). `TestExpectedFailure_HandlerQueueRefusesAtLastingDelayOf60ms` shows that. New cases require no refusal at 15 ms, and that refusals continue at 30 and 60 ms |
 
-Both limits stay missed. Each follows from a decision that was measured, and a change needs those measurements again.
+The handler queue's limit stays missed. It follows from a decision that was measured, and a change needs those measurements again.
 
 **The alerts.** `OneLogClusterDown` and `OneLogRestorePointOld` compared `up` with 0. A job without a target has no such series, so neither fired after service discovery had removed the targets,
 or for a misspelled job. Both now also test `absent()`. The cost is that a cluster without an archive must delete the second rule. All other rules are silent then too, and these two cover them.

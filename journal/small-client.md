@@ -35,5 +35,6 @@ The first contact stays on gRPC. The commands share that code, nodes of `9b471f3
 ## Costs
 
 - Nodes of `9b471f3` push nothing, so during an upgrade a silent leader delays writes by 1 s instead of 400 ms.
-- A client that alone cannot reach a leader waits 1.1 s for the relay, instead of 0.85 s.
+- A client that alone cannot reach a leader waits 1.1 s for the relay, instead of 0.85 s. A [later change](stalled-connection-after-partition.md) restored that.
+- Without the detector, a client behind a saturated link [collapsed](client-congestion-collapse.md).
 - Nodes still answer `probe_shard_id`, which the forwarders of `9b471f3` send during an upgrade.

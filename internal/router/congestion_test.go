@@ -5,6 +5,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -152,6 +153,12 @@ type tunnelLoad struct {
 	random  *rand.Rand
 }
 
+// runTunnelTest uses one processor, because the race detector aborts when several threads run this many timers of one bubble.
+func runTunnelTest(t *testing.T, test func(*testing.T, *tunnelLoad)) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	synctest.Test(t, func(t *testing.T) { test(t, startTunnelLoad(t)) })
+}
+
 func startTunnelLoad(t *testing.T) *tunnelLoad {
 	routing, load := new(onelogv1.Routing), &tunnelLoad{tunnel: new(tunnel), random: rand.New(rand.NewPCG(1, 2))}
 	for index := range uint32(tunnelNodeCount) {
@@ -215,8 +222,7 @@ func TestSubmit_DrainsAfterAStallOfASharedLink(t *testing.T) {
 		"stall of 3 s": {stall: 3 * time.Second}, "loss for 1 s": {loss: time.Second}, "loss for 2 s": {loss: 2 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				load := startTunnelLoad(t)
+			runTunnelTest(t, func(t *testing.T, load *tunnelLoad) {
 				require.Less(t, load.sendCalls(t, time.Second)(), 100*time.Millisecond)
 				load.passPackets(int(test.stall / packetDuration))
 				load.mutex.Lock()
@@ -235,8 +241,7 @@ func TestSubmit_DrainsAfterAStallOfASharedLink(t *testing.T) {
 }
 
 func TestSubmit_RelaysPastOneCutLinkOfManyWithin850ms(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		load := startTunnelLoad(t)
+	runTunnelTest(t, func(t *testing.T, load *tunnelLoad) {
 		load.passPackets(int(time.Second / packetDuration))
 		load.sendCalls(t, 7*time.Second)()
 		load.cutNodeID.Store(7)

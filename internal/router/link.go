@@ -200,15 +200,16 @@ func (l *link) checkLiveness(now time.Duration) {
 	l.router.watchLink(l)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.pingedAt.CompareAndSwap(0, l.router.sweptTime.Load()) {
+	switch {
+	case l.pingedAt.CompareAndSwap(0, l.router.sweptTime.Load()):
 		l.needsPing = true
 		l.pingSentAt.Store(int64(now))
 		l.router.pingCount.Add(1)
 		l.trigger.Fire()
-	} else if !l.router.path.confirmFailure(time.Duration(l.pingSentAt.Load()), now) {
+	case !l.router.path.confirmFailure(time.Duration(l.pingSentAt.Load()), now):
 		// The link stays late, and gets the rest of the timeout again for when the path returns.
 		l.pingedAt.Store(l.router.sweptTime.Load() - int64(pingTimeout))
-	} else if l.pingedAt.Load() == pingedAt {
+	case l.pingedAt.Load() == pingedAt:
 		l.markUnusable(max(now-unusableTimeout, 1))
 		l.scheduleDrop(pingedAt, now)
 	}

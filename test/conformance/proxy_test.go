@@ -40,6 +40,7 @@ type proxyGroup struct {
 	// connectionCount counts the connections that have a cluster ID, and lossCount those that an action has ended.
 	connectionCount, lossCount            atomic.Int64
 	maxBatchSize, shedCount, shedHotCount atomic.Int64
+	pingCount                             atomic.Int64
 	// refusalCount counts the transient errors of the nodes themselves.
 	refusalCount atomic.Int64
 	// editBatch, if set, changes each batch for the client.
@@ -177,6 +178,9 @@ func (c *proxiedConnection) editRequests(batch *onelogv1.RequestBatch) (continue
 	var forwarded []*onelogv1.Request
 	var answers onelogv1.ResponseBatch
 	isStalled := false
+	if len(batch.Requests) == 0 {
+		c.pingCount.Add(1)
+	}
 	c.mutex.Lock()
 	c.maxBatchSize.Store(max(c.maxBatchSize.Load(), int64(len(batch.Requests))))
 	c.maxSentAtMs.Store(max(c.maxSentAtMs.Load(), batch.SentAtMs))

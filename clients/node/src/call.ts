@@ -76,6 +76,7 @@ export class Call {
   isUnknown = false;
   sequence = 0;
   requestId = 0;
+  sendTime = 0;
   term = 0n;
   failureCount = 0;
   overloadCount = 0;

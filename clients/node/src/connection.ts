@@ -9,6 +9,7 @@ import { Credits } from "./credits.js";
 import type { Target } from "./discovery.js";
 import { describeError, dialNode, encodeFrame, FINAL_FLAG, FinalFrame, FrameSplitter, REQUEST_MAGIC } from "./framing.js";
 import * as kv from "./generated/onelog/v1/kv.js";
+import type { Path } from "./path.js";
 
 /** Silence is counted in ticks of the router, so that a pause of this process does not count. */
 export const TICK_INTERVAL_MS = 10;
@@ -37,6 +38,7 @@ export class Node {
 }
 
 export interface Listener {
+  readonly path: Path;
   /** Reports whether any key of call is in slot. */
   hasSlot(call: Call, slot: number): boolean;
   /** Takes the responses out of connection.sent. */
@@ -66,11 +68,13 @@ export class Connection {
   #hotSlot = 0;
   #receiveTime = 0;
   #clockOffsetMs = 0;
+  /** 0 unless a ping is unanswered. */
+  #pingTime = 0;
 
   constructor(listener: Listener, readonly node: Node, target: Target) {
     this.#listener = listener;
     this.#socket = dialNode(node.address, target.secureContext, REQUEST_MAGIC, target.clusterId, () => {
-      [this.#isConnected, this.silentTicks] = [true, 0];
+      [this.#isConnected, this.silentTicks, this.#pingTime] = [true, 0, performance.now()];
       this.sendBatch({ subscribeToLeaders: true });
     });
     this.#socket.on("data", (chunk) => this.#handleChunk(chunk)).on("drain", () => this.#scheduleFlush());
@@ -134,6 +138,7 @@ export class Connection {
       for (const call of this.queued.values()) {
         this.queued.delete(call.requestId);
         this.sent.set(call.requestId, call);
+        call.sendTime = now;
         const fields = call.attemptFields;
         fields.id = BigInt(call.requestId);
         fields.timeoutMs = Math.max(Math.ceil(call.deadline - now), 1);
@@ -158,7 +163,8 @@ export class Connection {
   }
 
   sendPing(): void {
-    if (this.isReady) {
+    if (this.isReady && this.#pingTime === 0) {
+      this.#pingTime = performance.now();
       this.sendBatch({});
     }
   }
@@ -198,24 +204,35 @@ export class Connection {
       [this.isReady, this.node.failureCount] = [true, 0];
       this.#scheduleFlush();
     }
-    this.#listener.handleBatch(this, batch);
     // A push is no answer, because it also arrives while TCP holds back the other direction.
-    if (batch.responses.length > 0 || batch.leaders.length === 0 || batch.nodeId !== 0 || batch.routing) {
-      [this.silentTicks, this.isAwaiting] = [0, this.sent.size > 0 || !this.isReady];
+    const isAnswer = batch.responses.length > 0 || batch.leaders.length === 0 || batch.nodeId !== 0 || batch.routing !== undefined;
+    if (isAnswer) {
+      const response = batch.responses.at(-1);
+      const sendTime = response ? (this.sent.get(Number(response.id))?.sendTime ?? 0) : this.#pingTime;
+      this.#listener.path.addAnswer(sendTime, this.#receiveTime, this.#pingTime > 0);
+      [this.silentTicks, this.#pingTime] = [0, 0];
+    } else if (this.#pingTime > 0 && this.isReady) {
+      this.sendBatch({});
+    }
+    this.#listener.handleBatch(this, batch);
+    if (isAnswer) {
+      this.isAwaiting = this.sent.size > 0 || !this.isReady;
     }
   }
 
-  /** Counts one tick, and reports whether the node is silent and was pinged. */
-  checkSilence(): boolean {
+  /** Counts one tick, and reports whether the node has left a ping unanswered. */
+  checkSilence(now: number): boolean {
     this.silentTicks += Number(this.isAwaiting);
     // The timeout of a handshake doubles after each failure.
     if (this.silentTicks >= SILENCE_TICKS << (this.#isConnected ? 0 : Math.min(this.node.failureCount, 3))) {
-      this.close("the node does not answer");
-    } else if (this.silentTicks > 0 && this.silentTicks % PING_TICKS === 0) {
+      if (!this.isReady || this.#listener.path.confirmFailure(this.#pingTime, now)) {
+        this.close("the node does not answer");
+      }
+      this.silentTicks = SILENCE_TICKS / 2;
+    } else if (this.silentTicks === PING_TICKS) {
       this.sendPing();
-      return true;
     }
-    return false;
+    return this.silentTicks > PING_TICKS && this.silentTicks % PING_TICKS === 2;
   }
 
   close(message: string): void {

@@ -7,6 +7,7 @@ import { Call, getSlot, Shard, SLOT_COUNT } from "./call.js";
 import { Connection, getBackoff, type Listener, Node, TICK_INTERVAL_MS } from "./connection.js";
 import { findRouting, shuffleItems, type Target } from "./discovery.js";
 import * as kv from "./generated/onelog/v1/kv.js";
+import { Path } from "./path.js";
 import { ErrorCode, Outcome, RefusalReason } from "./generated/onelog/v1/kv.js";
 
 const [MAX_OPERATION_COUNT, MAX_REQUEST_SIZE] = [128, 17 << 18];
@@ -41,6 +42,7 @@ const ABORTED_FAILURE = createFailure(ErrorCode.TIMEOUT, "the caller has aborted
  * - A write for which isUnknown is set never finishes as not applied, except with one of DEFINITE_CODES.
  */
 export class Router implements Listener {
+  readonly path = new Path();
   readonly closing = new AbortController();
   /** These feeds must get their position before an attempt for their prefix is sent. */
   readonly startingFeeds = new Map<object, Uint8Array>();
@@ -353,8 +355,8 @@ export class Router implements Listener {
     if (now >= this.#earliestDeadline) {
       this.#expireCalls(now);
     }
-    for (const connection of [...this.#connections]) {
-      if (connection.checkSilence()) {
+    for (const connection of this.path.takeTick(now) ? [...this.#connections] : []) {
+      if (connection.checkSilence(now)) {
         const shards = [...new Set(connection.listCalls().map(({ shard }) => shard))];
         new Set(shards.map((shard) => this.#connectStandby(shard, now))).forEach((standby) => standby?.sendPing());
       }

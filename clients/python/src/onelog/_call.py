@@ -61,7 +61,7 @@ class Call:
     __slots__ = (
         "request", "size", "is_read", "accepts_follower", "has_key", "on_done", "start_time", "wall_start_time",
         "deadline", "shard", "sequence", "connection", "request_id", "term", "is_unknown", "last_error",
-        "failure_count", "overload_count", "renewal_count", "slot", "credits", "session_namespace",
+        "failure_count", "overload_count", "renewal_count", "slot", "credits", "session_namespace", "send_time",
     )
     shard: Shard
 
@@ -86,6 +86,7 @@ class Call:
         # Set once an attempt of a write may have taken effect without a known result.
         self.is_unknown = False
         self.sequence = self.request_id = self.term = self.session_namespace = 0
+        self.send_time = 0.0
         self.failure_count = self.overload_count = self.renewal_count = 0
 
     def has_slot(self, slot: int) -> bool:

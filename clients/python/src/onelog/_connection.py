@@ -13,6 +13,7 @@ from google.protobuf.message import DecodeError
 from ._call import Call
 from ._credits import Credits
 from ._framing import FINAL_FLAG, HEADER, encode_preamble, get_dial_arguments
+from ._path import Path
 from .v1 import kv_pb2 as kv
 
 # Silence is counted in ticks of the router, so that a pause of this process does not count.
@@ -41,6 +42,8 @@ class Node:
 
 
 class Listener(Protocol):
+    path: Path
+
     def handle_batch(self, connection: "Connection", batch: kv.ResponseBatch) -> None:
         """Takes the responses out of connection.sent."""
 
@@ -68,6 +71,8 @@ class Connection(asyncio.Protocol):
         # These are the writes, the reads, and the writes of the hot slot.
         self._shed_counts = [0, 0, 0]
         self._session_namespace = self._clock_offset_ms = 0
+        # This is 0 unless a ping is unanswered.
+        self._ping_time = 0.0
         self._dial_task = self._loop.create_task(self._dial(tls))
 
     async def _dial(self, tls: ssl.SSLContext | None) -> None:
@@ -82,6 +87,7 @@ class Connection(asyncio.Protocol):
             self._transport.abort()
             return
         self._transport.write(encode_preamble(self._cluster_id))
+        self._ping_time = time.monotonic()
         self.send_batch(kv.RequestBatch(subscribe_to_leaders=True))
 
     def connection_lost(self, error: Exception | None) -> None:
@@ -137,7 +143,7 @@ class Connection(asyncio.Protocol):
                     self._listener.handle_namespace_change(call)
                     continue
                 self.sent[call.request_id] = self.queued.pop(call.request_id)
-                request = call.request
+                request, call.send_time = call.request, now
                 request.id, request.timeout_ms = call.request_id, max(math.ceil((call.deadline - now) * 1000), 1)
                 if call.has_key and (age := call.get_age(now)) >= 1:
                     request.call_age_ms = int(min(age * 1000, 2**32 - 1))
@@ -193,25 +199,40 @@ class Connection(asyncio.Protocol):
         elif self.node.connection is self and not self.is_ready:
             self.is_ready, self.node.failure_count = True, 0
             self._schedule_flush()
-        self._listener.handle_batch(self, batch)
         # A push is no answer, because it also arrives while TCP holds back the other direction.
-        if batch.responses or not batch.leaders or batch.node_id or batch.HasField("routing"):
-            self.silent_ticks, self.is_awaiting = 0, bool(self.sent) or not self.is_ready
+        is_answer = bool(batch.responses or not batch.leaders or batch.node_id or batch.HasField("routing"))
+        if is_answer:
+            self._record_answer(batch)
+        elif self._ping_time and self.is_ready:
+            self.send_batch(kv.RequestBatch())
+        self._listener.handle_batch(self, batch)
+        if is_answer:
+            self.is_awaiting = bool(self.sent) or not self.is_ready
+
+    def _record_answer(self, batch: kv.ResponseBatch) -> None:
+        send_time = self._ping_time
+        if batch.responses:
+            call = self.sent.get(batch.responses[-1].id)
+            send_time = call.send_time if call else 0
+        self._listener.path.add_answer(send_time, self._receive_time, self._ping_time > 0)
+        self.silent_ticks, self._ping_time = 0, 0
 
     def send_ping(self) -> None:
-        if self.is_ready:
+        if self.is_ready and not self._ping_time:
+            self._ping_time = time.monotonic()
             self.send_batch(kv.RequestBatch())
 
-    def check_silence(self) -> bool:
-        """Counts one tick, and reports whether the node is silent and was pinged."""
+    def check_silence(self, now: float) -> bool:
+        """Counts one tick, and reports whether the node has left a ping unanswered."""
         self.silent_ticks += self.is_awaiting
         # The timeout of a handshake doubles after each failure.
         if self.silent_ticks >= _SILENCE_TICKS << (0 if self._transport else min(self.node.failure_count, 3)):
-            self.close("the node does not answer")
-        elif self.silent_ticks and self.silent_ticks % _PING_TICKS == 0:
+            if not self.is_ready or self._listener.path.confirm_failure(self._ping_time, now):
+                self.close("the node does not answer")
+            self.silent_ticks = _SILENCE_TICKS // 2
+        elif self.silent_ticks == _PING_TICKS:
             self.send_ping()
-            return True
-        return False
+        return self.silent_ticks > _PING_TICKS and self.silent_ticks % _PING_TICKS == 2
 
     def close(self, message: str) -> None:
         if not self.is_closed:

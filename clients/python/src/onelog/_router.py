@@ -13,6 +13,7 @@ from ._call import SLOT_COUNT, Call, Shard
 from ._connection import TICK_INTERVAL, Connection, Node, get_backoff
 from ._discovery import find_routing
 from ._errors import NotAppliedError
+from ._path import Path
 from .v1 import kv_pb2 as kv
 
 _MAX_OPERATION_COUNT, _MAX_REQUEST_SIZE = 128, 17 << 18
@@ -49,6 +50,7 @@ class Router:
 
     def __init__(self, routing: kv.Routing, endpoints: Sequence[str], tls: ssl.SSLContext | None) -> None:
         self.cluster_id, self.endpoints, self.tls = routing.cluster_id, endpoints, tls
+        self.path = Path()
         # These feeds must get their position before an attempt for their prefix is sent.
         self.starting_feeds: dict[object, bytes] = {}
         self.feed_closers: set[Callable[[], None]] = set()
@@ -318,8 +320,8 @@ class Router:
                 self._fail_call(call, kv.Error(code=kv.ERROR_CODE_TIMEOUT, reason=cause.reason, message=(
                     f"the timeout of {call.deadline - call.start_time:.3f} s has passed: {cause.message}")))
             self._earliest_deadline = min((call.deadline for call in self._calls), default=math.inf)
-        for connection in list(self._connections):
-            if connection.check_silence():
+        for connection in list(self._connections) if self.path.take_tick(now) else ():
+            if connection.check_silence(now):
                 shards = {call.shard for call in (*connection.sent.values(), *connection.queued.values())}
                 for standby in filter(None, {self._connect_standby(shard, now) for shard in shards}):
                     standby.send_ping()

@@ -25,6 +25,7 @@ final class Call {
   private final long wallStartTime = System.currentTimeMillis();
 
   Connection connection;
+  long sendTime;
   /** Null, or counts the call until it finishes or retries. */
   Credits credits;
   Kv.Error lastError = Kv.Error.getDefaultInstance();

@@ -54,6 +54,8 @@ final class Connection {
   private long receiveTime;
   private long sessionNamespace;
   private long clockOffsetMs;
+  /** 0 unless a ping is unanswered. */
+  private long pingTime;
 
   Connection(Router router, Node node) {
     this.router = router;
@@ -124,8 +126,15 @@ final class Connection {
     return ping;
   }
 
-  /** Counts one tick, and reports whether the node is silent and was pinged. */
-  boolean checkSilence() {
+  void pingOnce() {
+    if (isReady && pingTime == 0) {
+      pingTime = Timing.getNow();
+      sendPing();
+    }
+  }
+
+  /** Counts one tick, and reports whether the node has left a ping unanswered. */
+  boolean checkSilence(long now) {
     if (hasInput) {
       hasInput = false;
       silentTicks = 0;
@@ -134,12 +143,14 @@ final class Connection {
     }
     // The timeout of a handshake doubles after each failure.
     if (silentTicks >= SILENCE_TICKS << (isConnected ? 0 : Math.min(node.failureCount, 3))) {
-      close("the node does not answer");
-    } else if (silentTicks > 0 && silentTicks % PING_TICKS == 0) {
-      sendPing();
-      return true;
+      if (!isReady || router.path.confirmFailure(pingTime, now)) {
+        close("the node does not answer");
+      }
+      silentTicks = SILENCE_TICKS / 2;
+    } else if (silentTicks == PING_TICKS) {
+      pingOnce();
     }
-    return false;
+    return silentTicks > PING_TICKS && silentTicks % PING_TICKS == 2;
   }
 
   void close(String message) {
@@ -181,6 +192,7 @@ final class Connection {
     try {
       if (!isConnected) {
         isConnected = true;
+        pingTime = Timing.getNow();
         silentTicks = 0;
       }
       while (!isClosed && !isDraining) {
@@ -203,6 +215,7 @@ final class Connection {
       Call call = calls.next();
       calls.remove();
       sent.put(call.request.getId(), call);
+      call.sendTime = now;
       batch.addRequests(call.createAttempt(now));
       size += call.size;
     }
@@ -250,11 +263,27 @@ final class Connection {
       node.failureCount = 0;
       hasOutput.signal();
     }
-    router.handleBatch(this, batch);
     // A push is no answer, because it also arrives while TCP holds back the other direction.
-    if (batch.getResponsesCount() > 0 || batch.getLeadersCount() == 0 || batch.getNodeId() != 0 || batch.hasRouting()) {
-      silentTicks = 0;
+    boolean isAnswer = batch.getResponsesCount() > 0 || batch.getLeadersCount() == 0 || batch.getNodeId() != 0 || batch.hasRouting();
+    if (isAnswer) {
+      recordAnswer(batch);
+    } else if (pingTime != 0) {
+      sendPing();
+    }
+    router.handleBatch(this, batch);
+    if (isAnswer) {
       isAwaiting = !sent.isEmpty() || !isReady;
     }
+  }
+
+  private void recordAnswer(Kv.ResponseBatch batch) {
+    long sendTime = pingTime;
+    if (batch.getResponsesCount() > 0) {
+      Call call = sent.get(batch.getResponses(batch.getResponsesCount() - 1).getId());
+      sendTime = call == null ? 0 : call.sendTime;
+    }
+    router.path.addAnswer(sendTime, receiveTime, pingTime != 0);
+    silentTicks = 0;
+    pingTime = 0;
   }
 }

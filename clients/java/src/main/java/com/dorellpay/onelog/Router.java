@@ -56,6 +56,7 @@ final class Router {
 
   final ReentrantLock lock = new ReentrantLock();
   final Discovery discovery;
+  final NetworkPath path = new NetworkPath();
   volatile boolean isClosed;
 
   private final Condition hasWork = lock.newCondition();
@@ -416,10 +417,10 @@ final class Router {
       }
       earliestDeadline = calls.stream().mapToLong(call -> call.deadline).min().orElse(Long.MAX_VALUE);
     }
-    for (Connection connection : List.copyOf(connections)) {
-      if (connection.checkSilence()) {
+    for (Connection connection : path.takeTick(now) ? List.copyOf(connections) : List.<Connection>of()) {
+      if (connection.checkSilence(now)) {
         Stream<Shard> affectedShards = connection.listCalls().stream().map(call -> call.shard).distinct();
-        affectedShards.map(shard -> connectStandby(shard, now)).filter(Objects::nonNull).forEach(Connection::sendPing);
+        affectedShards.map(shard -> connectStandby(shard, now)).filter(Objects::nonNull).forEach(Connection::pingOnce);
       }
     }
     for (Call call : delayed.keySet().stream().filter(call -> now >= delayed.get(call)).toList()) {
