@@ -64,13 +64,13 @@ Other work kept those cores fully busy, so rounds had their longest length, and 
 
 ## The length
 
-It is the CPU utilization times twice the round trip, so that only a node that lacks CPU time pays, and pays in proportion to what a commit takes anyway. The runs above used the utilization times the *mean* round trip of the pings, which includes
+It is the node's own CPU utilization times twice the round trip, so that only a node that lacks CPU time pays, and pays in proportion to what a commit takes anyway. The runs above used the utilization times the *mean* round trip of the pings, which includes
 the waits for busy loops. That can start rounds on one host: `payments` at 250,000 writes/s on 45 nodes had a p50 of 6.1 and a p99 of 16.9 ms in one run, against 5.1 and 13.4, and saturated at 742,000 against 658,000.
 The shortest recent round trip measures the network alone, and leaves one host without rounds.
 
 ## Cost
 
-A commit waits for about half a round at the follower. At 100 writes/s in the model the p50 was 3.9 and 3.8 ms, against 3.8 twice without rounds. A busy node without writes has no syncs, so the confirmation of a read waits for up to two rounds instead of 2 ms, unless its stream has nothing outstanding. That was not measured.
+A commit waits for about half a round at the leader, and again at the follower: see [the measurements](rounds-beside-other-processes.md). At 100 writes/s in the model the p50 was 3.9 and 3.8 ms, against 3.8 twice without rounds. A busy node without writes has no syncs, so the confirmation of a read waits for up to two rounds instead of 2 ms, unless its stream has nothing outstanding. That was not measured.
 
 ## Wrong guesses, and what remains
 

@@ -12,7 +12,7 @@ const (
 	maxRoundInterval = 4 * time.Millisecond
 )
 
-// computeRoundInterval lets a commit wait for about half of the result: longer as the node lacks CPU time, and at most for one roundTrip.
+// computeRoundInterval rises as the node lacks CPU time. A commit waits for about half of the result at the leader, and again at the follower.
 func computeRoundInterval(roundTrip time.Duration, utilization float64) time.Duration {
 	if interval := time.Duration(utilization * float64(min(2*roundTrip, maxRoundInterval))); interval >= minRoundInterval {
 		return interval
@@ -20,8 +20,10 @@ func computeRoundInterval(roundTrip time.Duration, utilization float64) time.Dur
 	return 0
 }
 
+// publishRoundInterval omits the utilization that other processes cause, because rounds save only the node's own CPU time.
 func (s *sampler) publishRoundInterval() {
-	s.roundInterval.Store(int64(computeRoundInterval(s.pinger.estimateNetworkRoundTrip(), math.Float64frombits(s.cpuUtilizationBits.Load()))))
+	utilization := min(math.Float64frombits(s.cpuUtilizationBits.Load()), math.Float64frombits(s.utilizationBits.Load()))
+	s.roundInterval.Store(int64(computeRoundInterval(s.pinger.estimateNetworkRoundTrip(), utilization)))
 }
 
 // GetRoundInterval returns the least time between the starts of two syncs of the log. It is 0 at a light load.

@@ -1,6 +1,7 @@
 package health
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -25,4 +26,14 @@ func TestEstimateNetworkRoundTrip_OmitsWaitsAndFollowsANewRoute(t *testing.T) {
 		peer.addRoundTrip(2 * time.Millisecond)
 	}
 	require.Equal(t, 2*time.Millisecond, p.estimateNetworkRoundTrip())
+}
+
+func TestPublishRoundInterval_IgnoresTheCPUTimeOfOtherProcesses(t *testing.T) {
+	s := &sampler{pinger: pinger{peers: map[uint32]*pingedPeer{1: {minRoundTrip: 2 * time.Millisecond}}}}
+	s.cpuUtilizationBits.Store(math.Float64bits(1))
+	for ownUtilization, expected := range map[float64]time.Duration{0.1: 0, 0.75: 3 * time.Millisecond} {
+		s.utilizationBits.Store(math.Float64bits(ownUtilization))
+		s.publishRoundInterval()
+		require.EqualValues(t, expected, s.roundInterval.Load(), "the node's own utilization is %v", ownUtilization)
+	}
 }

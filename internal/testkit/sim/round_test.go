@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"testing"
@@ -23,7 +24,6 @@ func TestRounds_BoundTheSyncsOfABusyNodeAndSurviveAPowerLoss(t *testing.T) {
 		s.fabric.SetLatency(2*time.Millisecond, 2200*time.Microsecond)
 		s.setSaturated(true)
 		s.waitUntilArranged(false)
-		s.setSaturated(false)
 		stopProbes := s.startProbes(s.listDataShards()...)
 		defer runInBackground(s.ctx, func(ctx context.Context) {
 			var writers sync.WaitGroup
@@ -47,4 +47,22 @@ func TestRounds_BoundTheSyncsOfABusyNodeAndSurviveAPowerLoss(t *testing.T) {
 		s.startNodes()
 		stopProbes()
 	})
+}
+
+// The default network is too fast for rounds. Here they last 2 ms throughout the faults, and the batches of calls are paced.
+func TestRounds_KeepPromisesUnderAFaultSchedule(t *testing.T) {
+	const seedCount = 4
+	t.Parallel()
+	for index := range uint64(seedCount) {
+		// startLoadSchedule keeps the cores saturated for the remainders 10 and 11.
+		seed := 12*(seedCount**seedFlag+index) + 10 + index%2
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 0))
+			options := drawOptions(seed, random)
+			options.loadedTime, options.minLatency, options.maxLatency = loadPeriod, time.Millisecond, 2*time.Millisecond
+			options.shardCount = max(options.shardCount, 3)
+			runRandomFaults(t, options, random)
+		})
+	}
 }
