@@ -36,7 +36,7 @@ A link now becomes unusable after 760 ms of silence instead of 1 s. That restore
 |---|---|---|---|---|---|---|
 | Longest write from the heal on, ms | 68 | 117 | 609 | 1,526, and 8 in a second run | 37 | 449 |
 
-The runs had a low priority, except for the second of 7 s. That one had no connection in backoff. The 1,526 ms came 4 s after the heal, among other slow seconds, and were not traced. These runs precede the [later change](client-congestion-collapse.md) of the same code.
+The runs had a low priority, except for the second of 7 s. That one had no connection in backoff. The 1,526 ms came 4 s after the heal, among other slow seconds, and were not traced. These runs precede a [later change](client-congestion-collapse.md) of the same code. After it, at a high priority, cuts of 1.6, 3.5 and 15 s gave 55, 98 and 61 ms.
 
 2,000 TLS clients with 91,000 connections to 45 nodes sent 20,000 writes/s on 32 cores, while nodes and generators were paused 60 times in 18 s, for 100 to 500 ms each. There was no error and no new
 connection, and the longest write took 697 ms. That is one run, and it pauses processes, whose kernel still acknowledges packets.
