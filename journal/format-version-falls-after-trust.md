@@ -20,6 +20,8 @@ returning node's sighting for proof, and marked the store as damaged, which left
 | Ignore such a topology | `recover` builds on the newest topology, which the trusted nodes would then never adopt |
 | Let the rise skip many topology versions | The old plan would replace the newer placements, stores and revoked certificates on intact nodes |
 
-**What remains.** The returning nodes keep format version 5 until the plan's topology version exceeds theirs, so `trust-disks` fails for their shards until then.
+**The returning nodes kept format version 5.** With three of the other copyset's five nodes back, `trust-disks` failed for their shards with "format version 5 has no new history", because
+the controller sends no topology with a lower version. A node now takes the higher format versions from any topology, and its queries of peers compare them too. The same run then succeeded in 0.2 s.
+That costs one field in `NodeStatus`. A topology of a higher version still hides the trusted plan's other changes until the plan's version exceeds it.
 
-**Test.** `TestSetTopology_NeverLowersTheFormatVersion`.
+**Tests.** `TestSetTopology_NeverLowersTheFormatVersion` and `TestFormatVersion_SpreadsFromAnOlderTopology`.

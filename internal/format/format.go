@@ -34,16 +34,20 @@ func GetReservedVersion(topology *nodev1.Topology) uint32 {
 	return max(GetVersion(topology), topology.GetReservedFormatVersion())
 }
 
-// KeepVersions returns next, or a copy of it with the higher format versions of previous. A data directory keeps
-// what it holds, and after trust-disks a topology with a higher Topology.version can precede the rise of the format.
-func KeepVersions(previous, next *nodev1.Topology) *nodev1.Topology {
-	if next.FormatVersion >= previous.FormatVersion && GetReservedVersion(next) >= GetReservedVersion(previous) {
-		return next
+// MergeTopologies returns the newer of two topologies of a cluster with the higher format versions, or own itself if other adds nothing.
+// After trust-disks, a topology with a higher Topology.version can precede the rise of the format.
+func MergeTopologies(own, other *nodev1.Topology) *nodev1.Topology {
+	newer, older := own, other
+	if other.Version > own.Version {
+		newer, older = other, own
 	}
-	kept := next.CloneVT()
-	kept.FormatVersion = max(next.FormatVersion, previous.FormatVersion)
-	kept.ReservedFormatVersion = max(next.ReservedFormatVersion, previous.ReservedFormatVersion)
-	return kept
+	if newer.FormatVersion >= older.FormatVersion && GetReservedVersion(newer) >= GetReservedVersion(older) {
+		return newer
+	}
+	merged := newer.CloneVT()
+	merged.FormatVersion = max(newer.FormatVersion, older.FormatVersion)
+	merged.ReservedFormatVersion = max(newer.ReservedFormatVersion, older.ReservedFormatVersion)
+	return merged
 }
 
 // GetSupportedVersion returns the highest format version that a node supports.

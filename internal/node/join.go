@@ -136,7 +136,7 @@ func (v *service) SetTopology(ctx context.Context, topology *nodev1.Topology) (*
 	})
 }
 
-// replaceTopology ignores a topology that is not newer. The caller holds directoryLock.
+// replaceTopology takes only the format versions of a topology that is not newer. The caller holds directoryLock.
 func (s *store) replaceTopology(topology *nodev1.Topology) error {
 	n := s.node
 	previous := n.LoadTopology()
@@ -145,10 +145,10 @@ func (s *store) replaceTopology(topology *nodev1.Topology) error {
 		return err
 	case topology.ClusterId != previous.ClusterId || len(topology.Shards) != len(previous.Shards):
 		return fmt.Errorf("%w: the topology is for cluster %016x, but this is cluster %016x", consensus.ErrRefused, topology.ClusterId, previous.ClusterId)
-	case topology.Version <= previous.Version:
+	}
+	if topology = format.MergeTopologies(previous, topology); topology == previous {
 		return nil
 	}
-	topology = format.KeepVersions(previous, topology)
 	// A full disk must not delay a revocation.
 	if n.config.OnTopology != nil {
 		n.config.OnTopology(topology)

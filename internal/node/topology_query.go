@@ -135,7 +135,7 @@ func (s *store) adoptNewerTopology(nodeID uint32) error {
 	return nil
 }
 
-// exchangeTopology adopts a node's topology if it is newer. It also fails if the node's clocks must be asked again soon.
+// exchangeTopology adopts a node's topology if it is newer, or else its higher format version. It also fails if the node's clocks must be asked again soon.
 func (s *store) exchangeTopology(descriptor *nodev1.NodeDescriptor) error {
 	connection, err := s.config.Dial(descriptor.ClientAddress)
 	if err != nil {
@@ -154,7 +154,7 @@ func (s *store) exchangeTopology(descriptor *nodev1.NodeDescriptor) error {
 		return fmt.Errorf("the node at %s has no topology of cluster %016x", descriptor.ClientAddress, s.identity.ClusterId)
 	}
 	clockError := s.recordReportedTime(descriptor.Id, status, requestTime)
-	if status.TopologyVersion <= s.node.LoadTopology().Version {
+	if own := s.node.LoadTopology(); status.TopologyVersion <= own.Version && status.FormatVersion <= own.FormatVersion {
 		return clockError
 	}
 	topology, err := peer.GetTopology(ctx, &nodev1.Empty{})

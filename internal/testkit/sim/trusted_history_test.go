@@ -2,6 +2,7 @@ package sim
 
 import (
 	"io"
+	"log/slog"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/dorellpay/onelog/internal/backup"
 	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/recovery"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
@@ -238,5 +240,34 @@ func TestSetTopology_NeverLowersTheFormatVersion(t *testing.T) {
 		s.waitUntilHealthy()
 		require.GreaterOrEqual(s.t, loadTopology().Version, newer.Version)
 		require.Equal(s.t, format.CurrentVersion, loadTopology().FormatVersion)
+	})
+}
+
+// The other nodes have a higher topology version than the node whose format has risen, as after trust-disks with an old plan.
+func TestFormatVersion_SpreadsFromAnOlderTopology(t *testing.T) {
+	options := newOptions()
+	options.nodeCount, options.replicaCount = 3, 3
+	runIdleCluster(t, options, func(s *simulation) {
+		trusted, returning := s.nodes[0], s.nodes[1:]
+		newer, err := trusted.getService().GetTopology(s.ctx, &nodev1.Empty{})
+		require.NoError(s.t, err)
+		newer = newer.CloneVT()
+		newer.Version += 10
+		newer.FormatVersion, newer.ReservedFormatVersion = format.PreviousVersion, format.PreviousVersion
+		s.crashNodes(simdisk.ProcessCrash, returning...)
+		for _, machine := range returning {
+			directory, lock, err := datadir.Open(machine.getDisk().Mount(), dataDirectory, slog.New(slog.DiscardHandler))
+			require.NoError(s.t, err)
+			require.NoError(s.t, directory.WriteTopology(newer))
+			require.NoError(s.t, lock.Close())
+			machine.startProcess()
+		}
+		time.Sleep(10 * time.Second)
+		for _, machine := range s.nodes {
+			topology, err := machine.getService().GetTopology(s.ctx, &nodev1.Empty{})
+			require.NoError(s.t, err)
+			require.Equal(s.t, newer.Version, topology.Version)
+			require.Equal(s.t, format.CurrentVersion, topology.FormatVersion)
+		}
 	})
 }

@@ -2583,8 +2583,10 @@ type NodeStatus struct {
 	ConfiguredClusterId uint64 `protobuf:"fixed64,71,opt,name=configured_cluster_id,json=configuredClusterId,proto3" json:"configured_cluster_id,omitempty"`
 	// Of the node's own certificate: see RevokedCertificate. Empty without TLS.
 	CertificateFingerprint []byte `protobuf:"bytes,90,opt,name=certificate_fingerprint,json=certificateFingerprint,proto3" json:"certificate_fingerprint,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// That of the node's topology. After trust-disks it can exceed that of a higher topology_version.
+	FormatVersion uint32 `protobuf:"varint,91,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -2846,6 +2848,13 @@ func (x *NodeStatus) GetCertificateFingerprint() []byte {
 		return x.CertificateFingerprint
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
 }
 
 // Load holds counters since the store was opened. The increase of a busy time,
@@ -4953,7 +4962,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x1cWRITE_REFUSAL_COMMIT_STALLED\x10\x04\x12\x1b\n" +
 	"\x17WRITE_REFUSAL_THROTTLED\x10\x05\x12!\n" +
 	"\x1dWRITE_REFUSAL_NO_CLUSTER_TIME\x10\x06\x12\x1f\n" +
-	"\x1bWRITE_REFUSAL_LEADER_CHANGE\x10\aJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\xc0\f\n" +
+	"\x1bWRITE_REFUSAL_LEADER_CHANGE\x10\aJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\xe7\f\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -4995,7 +5004,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"disk_bytes\x184 \x01(\x04R\tdiskBytes\x12>\n" +
 	"\flog_position\x18F \x01(\v2\x1b.onelog.node.v1.LogPositionR\vlogPosition\x122\n" +
 	"\x15configured_cluster_id\x18G \x01(\x06R\x13configuredClusterId\x127\n" +
-	"\x17certificate_fingerprint\x18Z \x01(\fR\x16certificateFingerprint\x1a;\n" +
+	"\x17certificate_fingerprint\x18Z \x01(\fR\x16certificateFingerprint\x12%\n" +
+	"\x0eformat_version\x18[ \x01(\rR\rformatVersion\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"e\n" +
