@@ -81,5 +81,5 @@ before, and 26.2, 26.9 and 24.7 after. Throughput followed the machine's other l
 - A stream or snapshot sends 64 KiB, or one message, per round trip, where the window was 4 MiB. The effect at long distances was not measured.
 - A record is copied out of the engine before it is charged: at most one per reader goroutine. A request that then waits reads it twice.
 - Stalled connections are closed about 20 at a time, every 2 s at 768 MiB, so a thousand of them slow large reads for minutes.
-- Administrative calls, such as `ReadShard`, are not charged.
+- The responses of administrative calls, such as `ReadShard`, are not charged.
 - Connections that all stay busy keep new ones waiting, those of other nodes' forwarding and snapshots included.

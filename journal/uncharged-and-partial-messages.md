@@ -42,7 +42,7 @@ Counting progress per 4 KiB would only have moved the rate at which an honest ca
 
 The first test of the slow call passed without the fix: gRPC delivers whole frames of 16 KiB, so the timer began 11 s late. Its value is now twice as large.
 
-Streams with a complete request still have no share per connection, so 1,024 health watches fill the lowest budget of calls. That and the uncharged messages of administrators are [known issues](../docs/reference/known-issues.md).
+A [later change](calls-share-by-certificate.md) gave each certificate a share, charged administrators too, and replaced the factor of 64 and the pools of the role `backup`.
 
 ## Cost
 

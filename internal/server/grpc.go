@@ -41,7 +41,7 @@ const (
 // tlsConfig is nil for plaintext. Its listener must come from WrapListener.
 func (s *Server) NewGRPCServer(tlsConfig *tls.Config) *grpc.Server {
 	grpcServer := rpc.NewServer(protocolDispatcher{loggingCredentials{rpc.NewCredentials(tlsConfig), s}, s},
-		grpc.InTapHandle(s.authorizeCall), grpc.UnaryInterceptor(s.interceptUnary), grpc.StreamInterceptor(s.interceptStream), grpc.NumStreamWorkers(streamWorkerCount))
+		grpc.InTapHandle(s.authorizeCall), grpc.StreamInterceptor(s.interceptStream), grpc.NumStreamWorkers(streamWorkerCount))
 	registrar := chargingRegistrar{server: s, target: grpcServer}
 	onelogv1.RegisterKVServer(registrar, kvService{server: s})
 	onelogv1.RegisterFeedServer(registrar, feedService{server: s})
@@ -93,57 +93,42 @@ func (s *Server) authorizeCall(ctx context.Context, info *tap.Info) (context.Con
 	return ctx, status.Errorf(codes.PermissionDenied, "%s requires an administrator or node certificate, and %q is neither", method, principal.Name)
 }
 
-// interceptUnary sees only the services that the caller has added.
-func (s *Server) interceptUnary(ctx context.Context, in any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (out any, err error) {
-	err = s.runPrivileged(ctx, info.FullMethod, func() (any, error) {
-		out, err = handler(ctx, in)
-		return in, err
-	})
-	return out, err
-}
-
 func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
-	if !isPublicMethod(info.FullMethod) {
-		return s.runPrivileged(stream.Context(), info.FullMethod, func() (any, error) {
-			if !getPrincipal(stream.Context()).IsPrivileged() {
-				if !s.backupCallBytes.TryAcquire(streamOverhead) {
-					return nil, memoryError{errTooManyCalls}
-				}
-				defer s.backupCallBytes.Release(streamOverhead)
-				charged := s.newChargedStream(stream, maxBackupMessageSize, true)
-				defer charged.releaseMessage()
-				stream = charged
-			}
-			if info.IsClientStream {
-				return nil, handler(service, stream) // Its messages carry values.
-			}
-			recorder := &recordingStream{ServerStream: stream}
-			err := handler(service, recorder)
-			return recorder.request, err
-		})
-	}
-	overhead := int64(streamOverhead)
-	if strings.HasPrefix(info.FullMethod, reflectionPrefix) {
-		overhead = reflectionOverhead
-	}
-	if !s.callBytes.TryAcquire(overhead) {
-		return memoryError{errTooManyCalls}
-	}
-	defer s.callBytes.Release(overhead)
-	if info.FullMethod == onelogv1.KV_Stream_FullMethodName {
-		if err := s.checkCaller(stream.Context(), info.FullMethod); err != nil {
+	handle := func(stream grpc.ServerStream) error { return handler(service, stream) }
+	switch method, ctx := info.FullMethod, stream.Context(); {
+	case method == onelogv1.KV_Stream_FullMethodName:
+		account := s.callBytes.getAccount(ctx)
+		if !account.TryAcquire(streamOverhead) {
+			return memoryError{errTooManyCalls}
+		}
+		defer account.Release(streamOverhead)
+		if err := s.checkCaller(ctx, method); err != nil {
 			return err
 		}
-		return handler(service, stream)
-	}
+		return handle(stream)
+	case method == onelogv1.Feed_ReadChanges_FullMethodName:
+		return s.runChargedStream(stream, s.callBytes, streamOverhead, rpc.MaxMessageSize, handle)
 	// The replies of health and reflection repeat the request, and are not charged.
-	maxSize := smallMessageSize
-	if info.FullMethod == onelogv1.Feed_ReadChanges_FullMethodName {
-		maxSize = 0
+	case strings.HasPrefix(method, reflectionPrefix):
+		return s.runChargedStream(stream, s.callBytes, reflectionOverhead, smallMessageSize, handle)
+	case isPublicMethod(method):
+		return s.runChargedStream(stream, s.callBytes, streamOverhead, smallMessageSize, handle)
 	}
-	charged := s.newChargedStream(stream, maxSize, false)
-	defer charged.releaseMessage()
-	return handler(service, charged)
+	calls, maxSize := s.backupCallBytes, maxBackupMessageSize
+	if getPrincipal(stream.Context()).IsPrivileged() {
+		calls, maxSize = s.privilegedCallBytes, rpc.MaxMessageSize
+	}
+	return s.runPrivileged(stream.Context(), info.FullMethod, func() (any, error) {
+		var recorder recordingStream
+		err := s.runChargedStream(stream, calls, streamOverhead, maxSize, func(charged grpc.ServerStream) error {
+			if info.IsClientStream {
+				return handle(charged) // Its messages carry values.
+			}
+			recorder.ServerStream = charged
+			return handle(&recorder)
+		})
+		return recorder.request, err
+	})
 }
 
 // recordingStream keeps the request of a call that streams only its responses.

@@ -48,31 +48,25 @@ type messageReceiver struct {
 	onWaiting func()
 	// arrival is that of the current message.
 	arrival arrival
-	// maxSize is 0, or the limit of a method whose messages are not counted.
-	maxSize int
-	// callBytes is the budget that has admitted the call.
-	callBytes *callBudget
+	// callBytes is the account that has admitted the call.
+	callBytes callAccount
 	// timer is nil until enableTimeout.
 	timer *messageTimer
 }
 
 func (s *Server) newMessageReceiver(ctx context.Context, onWaiting func()) messageReceiver {
-	return messageReceiver{server: s, ctx: ctx, connection: getConnection(ctx), reader: rpc.NewMessageReader(ctx), onWaiting: onWaiting, callBytes: s.callBytes}
+	return messageReceiver{server: s, ctx: ctx, connection: getConnection(ctx), reader: rpc.NewMessageReader(ctx), onWaiting: onWaiting, callBytes: s.callBytes.getAccount(ctx)}
 }
 
 // receiveMessage decodes the next message. The caller must release messageBytes,
 // and smallResponseCharge for each of its requests, from the account Requests.
 func (r *messageReceiver) receiveMessage(message proto.Message) (messageBytes int64, err error) {
 	memory := r.connection.memory
-	r.timer.restartTimer()
-	size, err := r.reader.ReadSize()
-	if r.timer.stopTimer(); err != nil {
+	size, err := r.readSize()
+	if err != nil {
 		return 0, err
 	}
 	r.arrival = r.server.pauses.getArrival()
-	if r.maxSize != 0 && size > r.maxSize {
-		return 0, status.Errorf(codes.InvalidArgument, "the message has %d bytes, which exceeds this method's limit of %d", size, r.maxSize)
-	}
 	if size > smallMessageSize {
 		if err := r.acquireBytes(memory.Input, int64(size), size); err != nil {
 			return 0, err
@@ -84,9 +78,6 @@ func (r *messageReceiver) receiveMessage(message proto.Message) (messageBytes in
 		return 0, err
 	}
 	messageBytes, totalBytes, err := measureMessage(encoded, message)
-	if r.maxSize != 0 {
-		messageBytes, totalBytes = messageBytes+maxExpansionFactor*int64(size), totalBytes+maxExpansionFactor*int64(size)
-	}
 	if err == nil && totalBytes > 0 {
 		err = r.acquireBytes(memory.Requests, totalBytes, 0)
 	}
@@ -94,6 +85,12 @@ func (r *messageReceiver) receiveMessage(message proto.Message) (messageBytes in
 		return 0, err
 	}
 	return messageBytes, r.decodeMessage(encoded, message, totalBytes)
+}
+
+func (r *messageReceiver) readSize() (int, error) {
+	r.timer.restartTimer()
+	defer r.timer.stopTimer()
+	return r.reader.ReadSize()
 }
 
 // messageTimer runs while a call, which holds a part of callBytes, waits for its client to send. Every transferTimeout
@@ -145,7 +142,7 @@ func (t *messageTimer) checkTimeout() {
 
 // enableTimeout is for calls other than a request stream, whose client may be idle.
 func (r *messageReceiver) enableTimeout() {
-	r.timer = &messageTimer{connection: r.connection, callBytes: r.callBytes}
+	r.timer = &messageTimer{connection: r.connection, callBytes: r.callBytes.budget}
 }
 
 // measureMessage returns the charge of a decoded message, without and with that of its responses.

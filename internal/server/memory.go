@@ -13,7 +13,7 @@ import (
 
 // The charges of a request, in bytes. The overheads estimate goroutines, buffers and structs.
 const (
-	// Connections, and gRPC calls, each get 1/overheadDivisor of the memory budget.
+	// Connections, clients' gRPC calls, and those of nodes and administrators each get 1/overheadDivisor of the memory budget.
 	overheadDivisor    = 8
 	minOverheadBudget  = 32 << 20
 	connectionOverhead = 48 << 10
@@ -30,8 +30,8 @@ const (
 	// messageCopyCount covers a decoded message and either the entry that it
 	// becomes, with the entry's growth, or the router's two encodings.
 	messageCopyCount = 3
-	// maxExpansionFactor is the decoded size of a message per encoded byte, if all its elements are empty.
-	maxExpansionFactor = 64
+	// minPrivilegedCallBudget fits the state of a snapshot whose shard has filled its budgets with the smallest intents and decisions.
+	minPrivilegedCallBudget = 128 << 20
 	// maxBackupMessageSize fits a position of every shard.
 	maxBackupMessageSize = 1 << 20
 	// forwardedResultSize is reserved, if it is free, for the first forwarded attempt
@@ -40,7 +40,7 @@ const (
 
 	// forwardedPoolDivisor is the ratio of the clients' pools to those for forwarded requests.
 	forwardedPoolDivisor = 4
-	// backupPoolDivisor is the ratio of the clients' pools, and of their budget for calls, to those of the role backup.
+	// backupPoolDivisor is the ratio of the clients' budget for calls to that of the role backup.
 	backupPoolDivisor = 4
 
 	// memoryTimeout bounds each wait for a budget of a unary or HTTP request without a deadline.

@@ -95,11 +95,11 @@ type Server struct {
 	// nodePools, which is indexed by class. With one set of pools, nodes that forward to each other or to themselves would deadlock.
 	pools     budget.Pools
 	nodePools [request.ClassCount]budget.Pools
-	// The administrative calls of the role backup use backupCallBytes and backupPools.
-	callBytes, backupCallBytes *callBudget
-	backupPools                budget.Pools
-	feedCount                  atomic.Int64
-	controllers                controllers
+	// The administrative calls of nodes and administrators use privilegedCallBytes, and those of the role backup backupCallBytes.
+	callBytes, privilegedCallBytes, backupCallBytes *callBudget
+
+	feedCount   atomic.Int64
+	controllers controllers
 
 	// attachMutex belongs to attachConnection.
 	attachMutex sync.Mutex
@@ -121,23 +121,22 @@ func New(config Config) *Server {
 	for class := range nodePools {
 		nodePools[class] = pools.NewFraction(forwardedPoolDivisor)
 	}
-	backupPools := pools.NewFraction(backupPoolDivisor)
 	draining, startDraining := context.WithCancel(context.Background())
 	s := &Server{
-		config:           config,
-		metrics:          newMetrics(config.Registry, append(nodePools[:], pools, backupPools), config.Node),
-		draining:         draining,
-		startDraining:    startDraining,
-		startTime:        time.Now(),
-		pauses:           newPauseMeter(),
-		closed:           make(chan struct{}),
-		pools:            pools,
-		nodePools:        nodePools,
-		callBytes:        &callBudget{limit: overheadBudget},
-		backupPools:      backupPools,
-		backupCallBytes:  &callBudget{limit: overheadBudget / backupPoolDivisor},
-		connections:      map[*clientSocket]*connection{},
-		connectionClosed: make(chan struct{}, 1),
+		config:              config,
+		metrics:             newMetrics(config.Registry, append(nodePools[:], pools), config.Node),
+		draining:            draining,
+		startDraining:       startDraining,
+		startTime:           time.Now(),
+		pauses:              newPauseMeter(),
+		closed:              make(chan struct{}),
+		pools:               pools,
+		nodePools:           nodePools,
+		callBytes:           newCallBudget(overheadBudget),
+		privilegedCallBytes: newCallBudget(max(overheadBudget, minPrivilegedCallBudget)),
+		backupCallBytes:     newCallBudget(overheadBudget / backupPoolDivisor),
+		connections:         map[*clientSocket]*connection{},
+		connectionClosed:    make(chan struct{}, 1),
 	}
 	s.controllers.shared.GetUtilization, s.controllers.hot.Controller.GetUtilization = config.Node.GetUtilization, config.Node.GetUtilization
 	s.group.Go(s.samplePauses)
@@ -149,7 +148,7 @@ func New(config Config) *Server {
 
 // GetChargedBytes returns the memory that requests hold.
 func (s *Server) GetChargedBytes() int64 {
-	usage := s.pools.GetUsage() + s.backupPools.GetUsage()
+	usage := s.pools.GetUsage()
 	for _, classPools := range s.nodePools {
 		usage += classPools.GetUsage()
 	}

@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/network"
@@ -143,6 +144,8 @@ func TestSecurity(t *testing.T) {
 	t.Run("CallsAreRefusedBeforeTheirMessageIsRead", c.testEarlyRefusals)
 	t.Run("TheBackupRoleSendsOnlyBoundedMessages", c.testBackupMessages)
 	t.Run("TheBackupRoleSharesNoBudgetWithClients", c.testBackupBudgets)
+	t.Run("OpenStreamsLockOutNoOtherCertificate", c.testOpenStreams)
+	t.Run("AdministrativeMessagesAreChargedBeforeDecoding", c.testAdministrativeMessages)
 	t.Run("OnlyANodeSelectsItsClass", c.testClassClaims)
 	t.Run("OnlyANodeSendsDirectCalls", c.testMeshClaims)
 	t.Run("FilesReloadWithoutRestart", c.testReload)
@@ -382,7 +385,7 @@ func (c secureCluster) testBackupBudgets(t *testing.T) {
 	connection := c.servers[0].dialGRPC(t, c.loadConfig(t, "backup"))
 	clusterID, err := strconv.ParseUint(os.Getenv("ONELOG_CLUSTER_ID"), 10, 64)
 	require.NoError(t, err)
-	// Each stream is charged at 64 times this size while it is open, so that the later ones wait.
+	// Each stream holds the charge of its message while it is open.
 	large := &nodev1.WatchCutsRequest{ClusterId: clusterID}
 	large.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 99, protowire.BytesType), make([]byte, 200_000)))
 	for index := range 8 {
@@ -405,6 +408,39 @@ func (c secureCluster) testBackupBudgets(t *testing.T) {
 	}
 	require.ErrorContains(t, <-results, "too many calls")
 	_, err = owner.Put(ctx, &onelogv1.PutRequest{Key: []byte("{a}/large")})
+	require.NoError(t, err)
+}
+
+func (c secureCluster) testOpenStreams(t *testing.T) {
+	ctx, cancel := context.WithCancel(devtest.NewContext(t))
+	defer cancel()
+	// Reflection has the largest charge, and unary calls without their message take the remainder.
+	for _, method := range []string{"/grpc.reflection.v1.ServerReflection/ServerReflectionInfo", onelogv1.KV_Get_FullMethodName} {
+		connection, results := c.servers[0].dialGRPC(t, c.loadConfig(t, "monitor")), make(chan error, 1000)
+		for range cap(results) {
+			stream, err := connection.NewStream(ctx, &grpc.StreamDesc{ClientStreams: true}, method)
+			require.NoError(t, err)
+			go func() { results <- stream.RecvMsg(&nodev1.Empty{}) }()
+		}
+		require.ErrorContains(t, <-results, "too many calls")
+	}
+	// The outer connection repeats a refused call, which would outlast the timeout of those calls.
+	owner := onelogv1.NewKVClient(c.servers[0].dialGRPC(t, c.loadConfig(t, "owner")).ClientConnInterface)
+	_, err := owner.GetRouting(ctx, &onelogv1.GetRoutingRequest{})
+	require.NoError(t, err)
+}
+
+func (c secureCluster) testAdministrativeMessages(t *testing.T) {
+	ctx, connection := devtest.NewContext(t), c.servers[0].dialGRPC(t, c.loadConfig(t, "admin"))
+	for method, field := range map[string]protoreflect.FieldDescriptor{
+		nodev1.Log_ReadLog_FullMethodName:      (&nodev1.ReadLogRequest{}).ProtoReflect().Descriptor().Fields().ByName("positions"),
+		nodev1.Node_SetTopology_FullMethodName: (&nodev1.Topology{}).ProtoReflect().Descriptor().Fields().ByName("nodes"),
+	} {
+		emptyElement, message := protowire.AppendBytes(protowire.AppendTag(nil, field.Number(), protowire.BytesType), nil), &nodev1.Empty{}
+		message.ProtoReflect().SetUnknown(slices.Repeat(emptyElement, 4<<20))
+		require.ErrorContains(t, connection.ClientConnInterface.Invoke(ctx, method, message, &nodev1.Empty{}), "the message is too large")
+	}
+	_, err := nodev1.NewNodeClient(connection).GetStatus(ctx, &nodev1.GetStatusRequest{})
 	require.NoError(t, err)
 }
 
