@@ -92,7 +92,8 @@ func (s *store) handleOldDisk(proof transport.OldDiskProof) {
 		s.transport.GetPeer(proof.NodeID).Require()
 	default:
 		s.witnesses.warnings.Do(func() {
-			s.logger.Error("refused a peer that has writes whose loss trust-disks accepted; start it with an empty data directory", "error", proof.Err)
+			s.logger.Error("refused a peer that has seen this store before the loss that trust-disks accepted; the peer may have the only copies of "+
+				"other shards, so keep its data directory, and follow docs/runbooks/waiting-for-trust-disks.md", "peer_id", proof.NodeID, "error", proof.Err)
 		})
 	}
 }
