@@ -81,6 +81,15 @@ func (l *link) waitForRedial(backoff time.Duration) {
 }
 
 func (l *link) waitUnlessSkipped(delay time.Duration, released <-chan struct{}) (isSkipped bool) {
+	// Concurrent selects on expired timers of one synctest bubble crash Go's race detector.
+	if delay == 0 {
+		select {
+		case <-l.backoffSkip:
+			return true
+		default:
+			return false
+		}
+	}
 	select {
 	case <-l.backoffSkip:
 		return true
