@@ -38,6 +38,8 @@ The preload fails only if none of its requests has finished for 2 minutes. It al
 ## Cost
 
 - A bulk load runs at the rate of the slowest replica of the slowest copyset, and stops while a restarted follower catches up from the log. A hung disk stops it for 20 s per term of a leader.
+- A follower's latency counts as lag, even if it could store the full rate. In one run of an independent check by a model, beside other writes, an import of 30,000 records/s fell to 6,500
+  when one follower's syncs took 300 ms, and to 1,800 at 1 s. Without pacing it kept its rate.
 - A bulk transaction across shards is not paced, because it would wait with its locks. Neither `import` nor `bench` sends one.
 - A preload yields to the measured load of another generator that has finished earlier.
 - [Sweeps](mass-expiry.md) do not wait for the slowest replica.

@@ -16,7 +16,7 @@ Each shard began a sweep of 256 records as soon as its last one was applied. So 
 | Option | Outcome |
 |---|---|
 | Two sweeps per worker | The check's patch: a p50 of 9 ms, but the refunds took 16 s instead of 11. With a few due records in each shard, every sweep would wait for all others |
-| **A window of records per worker, which shards take in turn** | A sweep reserves twice what the last one found, from 16 to 256. The window has 512 records, and two more per request in progress, or saturated writes could create holds faster than they expire |
+| **A window of records per worker, which shards take in turn** | A sweep reserves twice what the last one found, from 16 to 256. The window has 512 records, and two more per operation in progress, or saturated writes could create holds faster than they expire |
 | Also wait for the [slowest replica](bulk-pacing.md) | Not built. A follower that always lags would delay refunds without a bound, while their bytes are bounded by the holds that exist |
 | Spread the retries of blocked records by a hash of the key | Not built. 512,000 in 5 s are about all that a shard can do |
 | **Repeat 256 blocked records per 25 ms** | Other refunds were at most 0.1 s late |
@@ -29,9 +29,14 @@ Each shard began a sweep of 256 records as soon as its last one was applied. So 
 
 The p50 is 1 to 2 ms without the expiry, and the five nodes share 8 cores, which the refunds keep busy.
 
+## What the first version missed
+
+An independent check by a model let 128 callers write 1.5 million holds in transactions of 50, and all of them expire at once. The window grew with the requests in progress, so the writes outran the sweeps.
+749,000 refunds were pending at the end of the load, and took 29 s more. Without a window none was pending. The window now grows with the operations in progress, and none is pending.
+
 ## Cost
 
 A corrected counter releases its blocked records within 5 s plus 1 s per 10,000 of them, instead of within 5 s. Beyond 256 blocked records, several timers of one key may not merge.
 A sweep counts in the window for 100 ms at most, so that a stalled shard does not keep it. With commits slower than that, the window no longer bounds the sweeps.
 
-The tests are `TestSweeps_OfAWorkerTakeTurnsInItsWindow`, `TestSweep_LeavesTheWindowIfItStallsOrItsLeadershipEnds` and `TestOnExpiry_DoesNotWaitForTheRetriesOfAllBlockedRecords`.
+The tests are `TestSweeps_OfAWorkerTakeTurnsInItsWindow`, `TestSweepWindow_GrowsWithTheOperationsInProgress`, `TestSweep_LeavesTheWindowIfItStallsOrItsLeadershipEnds` and `TestOnExpiry_DoesNotWaitForTheRetriesOfAllBlockedRecords`.

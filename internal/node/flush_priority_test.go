@@ -9,6 +9,7 @@ import (
 )
 
 func TestHasSmallRecords_SeparatesBalancesFromStoredResponses(t *testing.T) {
+	require.False(t, hasSmallRecords(nil))
 	for valueSize, expected := range map[int]bool{200: true, 2000: false} {
 		table := memtable.New()
 		for index := range 1000 {

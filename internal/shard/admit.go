@@ -36,7 +36,7 @@ func (t *Task) getKind() taskKind {
 
 // workerLoad describes the tasks of all shards of a worker.
 type workerLoad struct {
-	taskCount int
+	taskCount, operationCount int
 	// meanClientLoad is a moving average over tasks, so the clients that send most decide it.
 	meanClientLoad float32
 }
@@ -48,7 +48,9 @@ func (l *workerLoad) isLight(task *Task) bool { return 2*float32(task.ClientLoad
 func (s *Shard) admitTask(task *Task) *onelogv1.Response {
 	kind, load := task.getKind(), &s.scratch.load
 	s.taskCounts[kind]++
+	task.operationCount = uint16(max(len(task.Request.Operations), 1))
 	load.taskCount++
+	load.operationCount += int(task.operationCount)
 	if task.Transaction != nil && task.Request.Step != nil {
 		return request.NewRefusal(0, request.NewInvalidError("a step for shard %d has a key of another shard", s.GetShard()))
 	}
@@ -68,4 +70,5 @@ func (s *Shard) admitTask(task *Task) *onelogv1.Response {
 func (s *Shard) releaseTask(task *Task) {
 	s.taskCounts[task.getKind()]--
 	s.scratch.load.taskCount--
+	s.scratch.load.operationCount -= int(task.operationCount)
 }

@@ -10,9 +10,9 @@ import (
 const (
 	// sweepRetryDelayMs follows a sweep that could not read the tables, or had no room among the node's scans.
 	sweepRetryDelayMs = 200
-	// A worker's sweeps have sweepWindowCount records in progress, and sweepCountPerTask more per request in progress.
-	// So they keep up with the writes of a saturated worker.
-	sweepWindowCount, sweepCountPerTask = 512, 2
+	// A worker's sweeps have sweepWindowCount records in progress, and sweepCountPerOperation more per operation in progress.
+	// So they keep up with the writes of a saturated worker, each operation of which can start a timer.
+	sweepWindowCount, sweepCountPerOperation = 512, 2
 	// sweepReservationMs bounds the time for which a sweep counts in the window.
 	sweepReservationMs = 100
 )
@@ -29,6 +29,10 @@ type sweepWindow struct {
 
 func (w *sweepWindow) releaseRecords(owner *sweeper) {
 	w.reservedCount, owner.reservedCount = w.reservedCount-owner.reservedCount, 0
+}
+
+func (l *workerLoad) getSweepWindowCount() int {
+	return sweepWindowCount + sweepCountPerOperation*l.operationCount
 }
 
 // sweeper runs the on_expiry of the records that no request reads, and the steps of erasures. A sweep is a task
@@ -67,7 +71,7 @@ func (s *Shard) startSweep() {
 		l.sweeper.isQueued = true
 		window.queue.Push(s)
 	}
-	for window.queue.GetCount() > 0 && window.reservedCount < sweepWindowCount+sweepCountPerTask*s.scratch.load.taskCount {
+	for window.queue.GetCount() > 0 && window.reservedCount < s.scratch.load.getSweepWindowCount() {
 		next := window.queue.Pop()
 		if next.leader != nil {
 			next.leader.sweeper.isQueued = false

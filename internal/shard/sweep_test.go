@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -61,4 +62,22 @@ func TestSweep_LeavesTheWindowIfItStallsOrItsLeadershipEnds(t *testing.T) {
 	groups[1].hosts[1].replica.Deactivate()
 	groups[2].hosts[1].replica.Tick()
 	require.False(t, lacksSweep(groups[firstWaiting+1]))
+}
+
+func TestSweepWindow_GrowsWithTheOperationsInProgress(t *testing.T) {
+	groups := startDueShards(t)
+	last := groups[len(groups)-1]
+	leader := last.hosts[1].replica
+	message := new(onelogv1.Request)
+	for index := range leader.leader.evaluator.GetSweepLimit() {
+		message.Operations = append(message.Operations, &onelogv1.Operation{Type: request.Put, Key: fmt.Append(nil, "{q}/", index), Value: []byte("1")})
+	}
+	task := new(Task)
+	task.Initialize(1, 1, message)
+	leader.SubmitTask(task)
+	leader.Tick()
+	require.False(t, slices.ContainsFunc(groups, lacksSweep))
+	leader.StartTasks(testQuotaBytes)
+	last.runUntilIdle(connectAll)
+	require.Equal(t, sweepWindowCount, leader.scratch.load.getSweepWindowCount())
 }

@@ -46,6 +46,8 @@ type Task struct {
 
 	// nextRetry is the first of the retries that have joined this task, or the next one of them.
 	nextRetry *Task
+	// operationCount is the task's part of workerLoad.operationCount.
+	operationCount uint16
 	// isOriginal is set while the task is in Shard.originals, under identityHash.
 	isOriginal   bool
 	identityHash uint32

@@ -18,5 +18,10 @@ func init() {
 			replacements: []replacement{{"internal/shard/sweep.go", "window.reservedCount += l.sweeper.reservedCount", ""}},
 			tests:        []testName{{"internal/shard", "TestSweeps_OfAWorkerTakeTurnsInItsWindow"}},
 		},
+		{
+			name:         "sweep_window_counts_requests",
+			replacements: []replacement{{"internal/shard/sweep.go", "*l.operationCount", "*l.taskCount"}},
+			tests:        []testName{{"internal/shard", "TestSweepWindow_GrowsWithTheOperationsInProgress"}},
+		},
 	}...)
 }
