@@ -200,11 +200,15 @@ func (g *Group) broadcastHeartbeat() {
 	}
 	for index := range g.members {
 		if to := &g.members[index]; to.link != nil {
-			g.sendMessage(to.link, wire.Message{
-				Kind: kindHeartbeat, To: to.id, Term: g.term, Commit: min(to.Match, g.hardState.Commit), Index: max(to.rejoinIndex, g.log.truncatedIndex),
-			})
+			g.sendHeartbeat(to)
 		}
 	}
+}
+
+func (g *Group) sendHeartbeat(to *member) {
+	g.sendMessage(to.link, wire.Message{
+		Kind: kindHeartbeat, To: to.id, Term: g.term, Commit: min(to.Match, g.hardState.Commit), Index: max(to.rejoinIndex, g.log.truncatedIndex),
+	})
 }
 
 // checkQuorum reports whether a majority has answered since the last call.

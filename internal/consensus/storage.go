@@ -208,8 +208,17 @@ func (g *Group) FinishLoad(low uint64, entries []*raftpb.Entry) {
 	if len(entries) == 0 {
 		c.truncatedIndex = max(c.truncatedIndex, low)
 	}
-	// The heartbeat responses trigger the appends again.
-	g.broadcastHeartbeat()
+	g.resumeLaggingFollowers()
+}
+
+// resumeLaggingFollowers sends a heartbeat to each follower that needs entries from disk. Its response triggers the
+// appends again, and arrives only when the follower has processed the earlier ones.
+func (g *Group) resumeLaggingFollowers() {
+	for index := range g.members {
+		if to := &g.members[index]; g.leader != nil && to.link != nil && to.Next < g.log.getFirstCachedIndex() {
+			g.sendHeartbeat(to)
+		}
+	}
 }
 
 // NeedsEntries reports whether the next entry of a live follower is in [low, high).
@@ -220,7 +229,7 @@ func (g *Group) NeedsEntries(low, high uint64) bool {
 // CancelLoad ends a Host.LoadEntries without a result. A follower that still lags causes another.
 func (g *Group) CancelLoad() {
 	g.log.loading = false
-	g.broadcastHeartbeat()
+	g.resumeLaggingFollowers()
 }
 
 // DropLoadedEntries frees the entries of the last FinishLoad.

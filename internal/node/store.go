@@ -215,7 +215,7 @@ func (s *store) openFiles() (err error) {
 		OnPeerChange: func(peer *transport.Peer, up bool) {
 			s.node.isAddressConfirmed.Store(true)
 			if up {
-				s.queryTopology(peer.GetNodeID())
+				s.queryConnectedPeer(peer.GetNodeID())
 				wakeup.Signal(s.witnesses.wake)
 			}
 			s.postToAll(func(w *worker) { w.handlePeerChange(peer.GetNodeID(), up) })

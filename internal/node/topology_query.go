@@ -32,8 +32,10 @@ const maxTopologyRetryCount = 4
 
 // topologyQueries tracks the nodes that have yet to report their topology.
 type topologyQueries struct {
-	// unattemptedCount counts the queries whose first attempt has not ended.
+	// unattemptedCount counts the queries that delay activation, and whose first attempt has not ended.
 	unattemptedCount atomic.Int32
+	// connected holds the IDs of the peers that have connected since the start or the last pause.
+	connected sync.Map
 	// retrying holds the IDs of the nodes that one job keeps asking.
 	retrying sync.Map
 	// retrySlots is fair, so the nodes in retrying are asked in turn.
@@ -57,11 +59,19 @@ func (w *worker) checkFenceAfterPause() {
 
 // queryAllTopologies runs before the workers start, and after a pause.
 func (s *store) queryAllTopologies() {
+	s.topologyQueries.connected.Clear()
 	for _, descriptor := range s.node.LoadTopology().Nodes {
 		if descriptor.Id != s.identity.NodeId {
-			s.queryTopology(descriptor.Id)
+			s.queryTopology(descriptor.Id, true)
 		}
 	}
+}
+
+// queryConnectedPeer delays activation only for a peer's first connection. The queries
+// of a peer that keeps reconnecting overlap, and would delay it for ever.
+func (s *store) queryConnectedPeer(nodeID uint32) {
+	_, hasConnected := s.topologyQueries.connected.LoadOrStore(nodeID, true)
+	s.queryTopology(nodeID, !hasConnected)
 }
 
 // hasQueriedTopologies reports whether every node was asked or found unreachable.
@@ -70,12 +80,14 @@ func (s *store) hasQueriedTopologies() bool {
 }
 
 // queryTopology asks a node in the background until it answers or leaves the cluster.
-func (s *store) queryTopology(nodeID uint32) {
+func (s *store) queryTopology(nodeID uint32, delaysActivation bool) {
 	queries := &s.topologyQueries
-	queries.unattemptedCount.Add(1)
+	if delaysActivation {
+		queries.unattemptedCount.Add(1)
+	}
 	s.startJob(func() {
 		err := s.adoptNewerTopology(nodeID)
-		if queries.unattemptedCount.Add(-1) == 0 {
+		if delaysActivation && queries.unattemptedCount.Add(-1) == 0 {
 			s.postToAll(func(w *worker) { w.activateReplicas() })
 		}
 		if err != nil {

@@ -35,7 +35,7 @@ func TestCatchUp_OfManyShardsLoadsEntriesWithinTheMemoryBudget(t *testing.T) {
 		var mutex sync.Mutex
 		var loadTimes []time.Time
 		leader.setInterceptor(func(operation simdisk.Operation) error {
-			if operation.Kind == simdisk.KindOpen && isCalledFrom("readAppliedEntries") {
+			if operation.Kind == simdisk.KindOpen && isCalledFrom("readLaggingRanges") {
 				mutex.Lock()
 				defer mutex.Unlock()
 				loadTimes = append(loadTimes, time.Now())
