@@ -28,8 +28,8 @@ type testGroup struct {
 	messages   []wire.Message
 	random     *rand.Rand
 	// downNodeIDs have no connection to any node.
-	downNodeIDs []uint32
-	isCongested bool
+	downNodeIDs               []uint32
+	isCongested, hasFullLinks bool
 	// seenBootID is every node's sighting of every other one. Each log contains only the boot 0.
 	seenBootID uint64
 	// usesOnlyLibrary keeps followers from bypassing the library.
@@ -98,6 +98,7 @@ func (l testLink) GetNodeID() uint32        { return l.nodeID }
 func (l testLink) GetStream(uint32) *Stream { return nil }
 func (l testLink) Require()                 {}
 func (l testLink) IsCongested() bool        { return l.group.isCongested }
+func (l testLink) IsQueueFull() bool        { return l.group.hasFullLinks }
 func (l testLink) IsSuspect() bool          { return false }
 
 func (h *testHost) GetRandom() uint64     { return h.group.random.Uint64() }

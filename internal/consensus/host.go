@@ -24,6 +24,8 @@ type Link interface {
 	IsSuspect() bool
 	// IsCongested reports whether messages are queued faster than the connection sends them.
 	IsCongested() bool
+	// IsQueueFull reports whether further entries could overflow the queue, which would drop them and any other message.
+	IsQueueFull() bool
 }
 
 // Host does a replica's I/O. No method blocks, and none calls back into the

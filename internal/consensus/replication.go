@@ -88,7 +88,7 @@ func (g *Group) sendAppend(to *member, allowsEmpty bool) bool {
 		return false
 	}
 	var entries []*raftpb.Entry
-	if to.Next <= g.log.lastIndex && (to.State != tracker.StateReplicate || !to.Inflights.Full()) {
+	if to.Next <= g.log.lastIndex && (to.State != tracker.StateReplicate || !to.Inflights.Full()) && !to.link.IsQueueFull() {
 		if !g.needsSmallAppends(to) {
 			entries = g.readEntries(to.Next, g.log.lastIndex+1, maxAppendBytes)
 		} else if to.Inflights.Count() == 0 {
@@ -264,6 +264,15 @@ func (g *Group) ListSnapshotSources(replicaID uint64) (sources []*nodev1.Member)
 		sources = append(sources, &nodev1.Member{ReplicaId: g.id, NodeId: g.nodeID})
 	}
 	return sources
+}
+
+// PostponeSnapshot ends a Host.SendSnapshot for which the member had no free slot. No source has failed, so the next one has the same sources.
+func (g *Group) PostponeSnapshot(replicaID uint64) {
+	if to := g.findMember(replicaID); to != nil {
+		failedCount := to.failedSnapshotCount
+		g.FinishSnapshot(replicaID, false)
+		to.failedSnapshotCount = failedCount
+	}
 }
 
 // FinishSnapshot delivers the result of Host.SendSnapshot.

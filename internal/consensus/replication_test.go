@@ -61,3 +61,29 @@ func TestLeader_TakesTheAnswerToAnEarlierTermForNoAcknowledgement(t *testing.T) 
 	require.False(t, leader.findMember(3).receivesSnapshot)
 	require.Equal(t, nextIndex, leader.findMember(3).Next)
 }
+
+func TestLeader_SendsNoEntryWhileTheQueueOfALinkIsFull(t *testing.T) {
+	g, leader := newStreamingGroup(t, 3, 0)
+	lastIndex := leader.GetLastIndex()
+	g.hasFullLinks = true
+	g.submitOperation(1, "value")
+	leader.broadcastHeartbeat()
+	g.runUntilIdle(deliverAll)
+	require.Equal(t, lastIndex, g.hosts[2].replica.GetLastIndex())
+
+	g.hasFullLinks = false
+	for range retryTicks + 1 {
+		leader.Tick()
+		g.runUntilIdle(deliverAll)
+	}
+	g.requireResponse(1, outcomeApplied)
+}
+
+func TestLeader_KeepsTheSourcesOfAPostponedSnapshot(t *testing.T) {
+	_, leader := newLedGroup(t)
+	require.EqualValues(t, 2, leader.ListSnapshotSources(3)[0].NodeId)
+	leader.PostponeSnapshot(3)
+	require.EqualValues(t, 2, leader.ListSnapshotSources(3)[0].NodeId)
+	leader.FinishSnapshot(3, false)
+	require.EqualValues(t, 1, leader.ListSnapshotSources(3)[0].NodeId)
+}

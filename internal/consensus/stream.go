@@ -184,7 +184,7 @@ func (s *Stream) makeRoom() bool {
 		}
 		s.size = s.open.size
 	}
-	return s.size <= maxStreamSize
+	return s.size <= maxStreamSize && (s.open.recordCount > 0 || !s.link.IsQueueFull())
 }
 
 // HandleAcknowledgement processes a KindStreamAcknowledgement. Earlier batches that are

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/node/transfer"
+	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/storage/engine"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -93,13 +94,18 @@ func (w *worker) SendSnapshot(r *consensus.Group, to *nodev1.Member) {
 	}
 	s.startJob(func() {
 		err := s.transfers.OfferSnapshot(s.ctx, target, to)
+		isPostponed := errors.Is(err, snapshot.ErrNotAdmitted)
 		if err == nil {
 			s.node.metrics.snapshotSentCount.Add(1)
-		} else if s.ctx.Err() == nil {
+		} else if s.ctx.Err() == nil && !isPostponed {
 			s.logger.Warn("snapshot transfer failed", "shard", shard, "peer_node_id", to.NodeId, "error", err)
 		}
 		w.post(func() {
-			r.FinishSnapshot(to.ReplicaId, err == nil)
+			if isPostponed {
+				r.PostponeSnapshot(to.ReplicaId)
+			} else {
+				r.FinishSnapshot(to.ReplicaId, err == nil)
+			}
 			w.markShardDirty(shard)
 		})
 	})

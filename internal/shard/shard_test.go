@@ -65,6 +65,7 @@ func (h *testHost) GetNodeID() uint32                  { return h.nodeID }
 func (h *testHost) Require()                           {}
 func (h *testHost) GetLiveStoreID() uint64             { return testStoreID }
 func (h *testHost) GetFlags() transport.Flags          { return h.flags }
+func (h *testHost) IsQueueFull() bool                  { return false }
 func (h *testHost) IsCongested() bool                  { return false }
 func (h *testHost) IsSuspect() bool                    { return false }
 

@@ -104,6 +104,13 @@ func (p *Peer) IsCongested() bool {
 	return c != nil && c.socket.GetUnsentSize() > congestedQueueBytes
 }
 
+// IsQueueFull reports whether the queue has no room for entries. Its other half takes
+// those that the workers are sending meanwhile, and the messages without entries.
+func (p *Peer) IsQueueFull() bool {
+	c := p.connection.Load()
+	return c != nil && c.socket.GetUnsentSize() > maxQueueBytes/2
+}
+
 // GetFlags returns the flags of the latest frame, or FlagUnfit while the peer is down.
 func (p *Peer) GetFlags() Flags {
 	if c := p.connection.Load(); c != nil {

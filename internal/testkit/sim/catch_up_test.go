@@ -2,6 +2,7 @@ package sim
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -35,7 +36,7 @@ func TestCatchUp_OfManyShardsLoadsEntriesWithinTheMemoryBudget(t *testing.T) {
 		var mutex sync.Mutex
 		var loadTimes []time.Time
 		leader.setInterceptor(func(operation simdisk.Operation) error {
-			if operation.Kind == simdisk.KindOpen && isCalledFrom("readLaggingRanges") {
+			if operation.Kind == simdisk.KindOpen && isCalledFrom("startLoad") {
 				mutex.Lock()
 				defer mutex.Unlock()
 				loadTimes = append(loadTimes, time.Now())
@@ -56,5 +57,59 @@ func TestCatchUp_OfManyShardsLoadsEntriesWithinTheMemoryBudget(t *testing.T) {
 		for index, loadTime := range loadTimes[maxOpenCount:] {
 			require.GreaterOrEqual(s.t, loadTime.Sub(loadTimes[index]), delay, "file %d", index)
 		}
+	})
+}
+
+func TestCatchUp_OfManyShardsSharesTheReadsOfTheLog(t *testing.T) {
+	// The records of one shard are too far apart to share a read.
+	const valueSize, roundCount = 1 << 10, 20
+	options := newOptions()
+	options.nodeCount, options.replicaCount, options.shardCount, options.workerCount = 3, 3, 24, 1
+	options.memoryBudget, options.memtableBudget = 256<<20, 16<<20
+	options.segmentSize, options.replayBudget, options.retentionBudget = 4<<20, 32<<20, 32<<20
+	runScenario(t, options, func(s *simulation, leader *simNode, followers []*simNode) {
+		s.stopWorkload()
+		lagging := followers[0]
+		lagging.crashProcess(simdisk.ProcessCrash)
+		time.Sleep(3 * time.Second)
+		shards := s.listDataShards()
+		for range roundCount {
+			for _, shard := range shards {
+				s.applyRequest(newPut(s.getKey(shard, "value"), string(make([]byte, valueSize))))
+			}
+		}
+		time.Sleep(3 * time.Second)
+
+		var readCount atomic.Int64
+		leader.setInterceptor(func(operation simdisk.Operation) error {
+			if operation.Kind == simdisk.KindRead && isCalledFrom("startLoad") {
+				readCount.Add(1)
+			}
+			return nil
+		})
+		lagging.startProcess()
+		require.Zero(s.t, lagging.waitUntilReady().Counters[snapshotCounter])
+		require.Positive(s.t, readCount.Load())
+		require.Less(s.t, int(readCount.Load()), roundCount*len(shards)/2)
+		s.startWorkload()
+	})
+}
+
+// With such a round trip, a connection completes its handshake, and is then closed as silent.
+func TestRejoin_WaitsForNoPeerThatKeepsReconnecting(t *testing.T) {
+	options := newOptions()
+	options.nodeCount, options.replicaCount = 5, 5
+	runScenario(t, options, func(s *simulation, _ *simNode, followers []*simNode) {
+		s.stopWorkload()
+		restarted, slow := followers[0], followers[1]
+		for _, delay := range []time.Duration{340 * time.Millisecond, 365 * time.Millisecond, 390 * time.Millisecond} {
+			s.fabric.SetHostFaults(slow.host, simnet.HostFaults{Delay: delay})
+			restarted.crashProcess(simdisk.ProcessCrash)
+			time.Sleep(time.Second)
+			restarted.startProcess()
+			restarted.waitUntilReady()
+		}
+		s.fabric.SetHostFaults(slow.host, simnet.HostFaults{})
+		s.startWorkload()
 	})
 }
