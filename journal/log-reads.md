@@ -21,6 +21,8 @@ A frame has one CRC. Verifying a single record against it would read the whole f
 
 ## Reading sparse records
 
+A follower's catch-up now [reads all shards together](catch-up-in-file-order.md).
+
 `BenchmarkFullLog`, cold page cache, one goroutine, 1 MiB per call, in entries per second. The machine was shared (load average 15 to 30 on 32 vCPUs).
 
 | Variant | 1 shard | 33 shards | 167 shards |

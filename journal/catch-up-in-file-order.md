@@ -1,0 +1,45 @@
+---
+kind: bug
+area: consensus
+status: current
+---
+# A returning follower catches up with two system calls per entry
+
+An independent check by a model stopped one of three replicas for 100 to 200 s, at 27,800 writes/s on 167 shards and four cores in all. The rejoin took 30 to over 70 s without a snapshot.
+
+## Cause
+
+A worker read 512 KiB of one shard at a time. A shard's records are about 35 KB apart, so each took a `readahead` and a `pread`. After 120 s of downtime the leader made 2.6 million reads
+for 3.3 million entries, and those loads were 54% of its CPU time. Each load also sent a heartbeat to all four followers.
+
+## Fix
+
+One read serves all waiting shards of a worker, in file order, through the feed's `ReadRanges`. It takes the oldest file first, which would starve a follower that is only a little behind.
+So the oldest request gets a small read of its own if the shared one has omitted it. Only that read's error causes a snapshot, so one failed read does not cost all shards their logs.
+Only the followers that need the entries get a heartbeat. Its response triggers the appends, and paces them by what the follower has processed.
+
+`TestCatchUp_OfManyShardsSharesTheReadsOfTheLog` counted 480 reads for 480 entries before.
+
+## Measurements
+
+Five nodes with `--cpus 4` and the load generator shared one disk, with 167 shards and 27,800 writes/s of `payments`. The follower lost its marker, as in a reboot. Each row is one run.
+The p99 is that of all writes, in windows of 2 s: the median of the 15 before the start, and the range during the catch-up.
+
+| Cores | Downtime | Code | Ready after | Received | Leader's reads | Leader's CPU | p99 before | p99 meanwhile |
+|---|---|---|---|---|---|---|---|---|
+| 8, of a busy machine | 120 s | old | 9.4 s | 549 MiB | 2,608,000 | 19.2 s | too noisy | |
+| 8, of a busy machine | 120 s | new | 5.9 s | 540 MiB | 302,000 | 9.4 s | too noisy | |
+| 16, beside the last row's cluster | 120 s | old | 9.6 s | 551 MiB | 2,492,000 | 25.7 s | 6.2 ms | 13 to 18 ms |
+| 16, likewise | 120 s | new | 6.7 s | 538 MiB | 271,000 | 14.6 s | 10.0 ms | 16 to 38 ms |
+| 16, likewise | 30 s | new | 1.5 s | 137 MiB | 90,000 | 3.2 s | 5.4 ms | 9 to 21 ms |
+| 16 | 360 s | new | 7.8 s | 1,566 MiB | 914,000 | 22.2 s | 4.9 ms | 15 to 21 ms |
+
+With eight or more cores the old code also met 30 s after 120 s of downtime. The last row had 2.9 GiB of log, so the default retention of 6 GiB extrapolates to 16 s. At the rates of the
+rows for 120 s, whose logs had 1.6 and 0.9 GiB, it is 22 and 44 s. No run covered the whole retention.
+
+## What remains
+
+- **The p99 is three to four times its usual value during the catch-up, against an aim of two.** The old code had about 2.5 times, for longer. The cause is not measured. Candidates are the
+  shared disk, to which the follower writes up to 200 MiB/s, and the two loaders, which leave none of the leader's four CPUs to the garbage collector.
+- The limit is to read each byte once: 2.8 GiB in the last row, which is 11,000 reads of 256 KiB. The leader read about that many bytes, but in 80 times as many calls. Each worker reads the files for itself, each call
+  reads the shards' location tables again, and shards that wait for an acknowledgement miss a read.
