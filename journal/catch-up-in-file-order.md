@@ -36,6 +36,7 @@ The p99 is that of all writes, in windows of 2 s: the median of the 15 before th
 
 With eight or more cores the old code also met 30 s after 120 s of downtime. The last row had 2.9 GiB of log, so the default retention of 6 GiB extrapolates to 16 s. At the rates of the
 rows for 120 s, whose logs had 1.6 and 0.9 GiB, it is 22 and 44 s. No run covered the whole retention.
+The check's own case, three replicas and 200 s of downtime, took 7.7 s, but on eight cores instead of its four.
 
 ## What remains
 
