@@ -78,7 +78,7 @@ type growth struct {
 //   - A pause, a burst and a closed loop start at their highest backlog, and so do not keep growing. The largest burst does not count.
 //   - A node that has become slower can regain its usual rate at any moment. So the backlog is measured at
 //     that rate, and may reach half of the shortest timeout.
-//   - No recovery drains a surge, so that may only add minOverloadDelay.
+//   - No recovery drains a surge, or serves a lost request, so those may only add minOverloadDelay.
 //
 // The zero value is usable. It is not concurrent.
 type detector struct {
@@ -120,7 +120,9 @@ func (d *detector) addSample(ended period, current depth, baseLatency time.Durat
 		d.restartGrowth(current)
 		return false
 	}
-	if usualCount := d.usualRate*seconds + d.missingCount; arrivalCount > surgeFactor*usualCount+2*math.Sqrt(usualCount) {
+	usualCount := d.usualRate*seconds + d.missingCount
+	isSurge := arrivalCount > surgeFactor*usualCount+2*math.Sqrt(usualCount)
+	if isSurge || float64(g.lostCount) > rate*minOverloadDelay.Seconds() {
 		allowedDelay = min(allowedDelay, time.Duration(g.start.getCount(rate)/rate*float64(time.Second))+minOverloadDelay)
 	}
 	return hasRisen && g.riseCount >= lastingRiseCount && g.peak.getCount(rate)-g.burst.getCount(rate) > rate*allowedDelay.Seconds()

@@ -278,3 +278,41 @@ func TestController_KeepsTheWindowWhileMostRequestsAreLate(t *testing.T) {
 	}
 	require.LessOrEqual(t, controller.credits.window, 10.0)
 }
+
+// The worker's fixed limit holds 1 s of requests, so the backlog never reaches half of the timeout.
+func TestController_GivesCreditsIfAFixedLimitKeepsRefusing(t *testing.T) {
+	const capacityPerMs, maxRequestCount = 10, 10_000
+	var controller Controller
+	var admittedAt []time.Duration
+	request, now := Request{Client: new(Client), Timeout: time.Minute}, time.Hour
+	runUntilCredits := func(durationMs, arrivalsPerMs, resultsPerMs int) (refusedCount int) {
+		for ; durationMs > 0 && !controller.HasCredits(); durationMs-- {
+			now += time.Millisecond
+			for range arrivalsPerMs {
+				if !controller.AdmitRequest(request, now) {
+					continue
+				}
+				if len(admittedAt) < maxRequestCount {
+					admittedAt = append(admittedAt, now)
+				} else {
+					controller.FinishRequest(request, ResultRefused, now, now)
+					refusedCount++
+				}
+			}
+			for range min(resultsPerMs, len(admittedAt)) {
+				controller.FinishRequest(request, ResultServed, admittedAt[0], now)
+				admittedAt = admittedAt[1:]
+			}
+		}
+		return refusedCount
+	}
+	runUntilCredits(15_000, 9, capacityPerMs)
+	require.Positive(t, runUntilCredits(3000, 9, 0), "in a stall")
+	runUntilCredits(20_000, 9, capacityPerMs)
+	require.Positive(t, runUntilCredits(1500, 9, 1), "in a short slowdown")
+	runUntilCredits(20_000, 9, capacityPerMs)
+	require.False(t, controller.HasCredits())
+
+	require.Less(t, runUntilCredits(60_000, 12, capacityPerMs), maxRequestCount)
+	require.True(t, controller.HasCredits())
+}
