@@ -17,7 +17,7 @@ type electionTimer struct {
 	// The counts are since the last known leader.
 	preVoteCount, termCount int
 	silentAudits            int
-	// transferTerm is the term that a leadership transfer asked this replica to win.
+	// transferTerm is the term of the latest leadership transfer, in which this replica was the target or was asked for its vote.
 	transferTerm uint64
 	// deferredPreVote is the latest request that arrived while this follower knew a leader, or the zero value.
 	deferredPreVote preVote
@@ -48,6 +48,10 @@ func (g *Group) refreshRole() {
 	case g.leaderID == 0 && termChanged:
 		// The time doubles with each failure, so that slow syncs cannot prevent all elections.
 		ticks := min(retryTicks<<min(g.election.termCount, 8), 2*stableTicks)
+		if g.term == g.election.transferTerm {
+			// A transfer has one candidate, so no vote is split. An overloaded one is slow, and HandlePeerChange reports a failed one.
+			ticks = max(ticks, stableTicks)
+		}
 		g.election.ticksLeft = g.addJitter(ticks)
 		g.election.termCount++
 	case leaderChanged:
@@ -158,6 +162,9 @@ func (g *Group) AwaitsElection() bool {
 
 func (g *Group) handleVoteRequest(sender *member, m *wire.Message) {
 	if g.mayVoteFor(logEnd{m.LogTerm, m.Index}) {
+		if m.Kind == kindVote && len(m.Context) > 0 && m.Term > g.term {
+			g.election.transferTerm = m.Term
+		}
 		g.stepMessage(sender, m, false)
 	}
 }
@@ -191,6 +198,9 @@ func (g *Group) HandlePeerChange(link Link, up bool) {
 		g.scheduleCampaign()
 	case !up && peer != nil && g.leaderID == 0 && g.election.preVoteCount+g.election.termCount == 0:
 		// The successor may have failed together with the leader.
+		g.scheduleCampaign()
+	case !up && peer != nil && g.leaderID == 0 && g.term == g.election.transferTerm && peer.id == g.hardState.Vote:
+		// The target of the transfer has failed before its first entry.
 		g.scheduleCampaign()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/transport"
+	"github.com/dorellpay/onelog/internal/wire"
 )
 
 type readyLink struct{ Link }
@@ -76,4 +77,41 @@ func TestTransfer_WaitsForSlowCommitsUpToALimit(t *testing.T) {
 		g.runUntilIdle(deliverAll)
 		require.Equal(t, expectedLeaderID, g.hosts[3].replica.GetLeaderNodeID(), "commit after %d ticks", delayTicks)
 	}
+}
+
+// An overloaded target reads its votes late, and its voters sync them late.
+func TestTransfer_CausesNoElectionIfTheVotesAreLate(t *testing.T) {
+	g, _ := newFailoverGroup(t)
+	require.NoError(t, g.hosts[1].replica.TransferLeadership(2))
+	var lateVotes []wire.Message
+	for range stableTicks {
+		for _, h := range g.hosts[1:] {
+			h.replica.tickElection()
+		}
+		g.runUntilIdle(func(m wire.Message) bool {
+			if m.Kind == kindVoteResponse && m.From != 2 && m.To == 2 {
+				lateVotes = append(lateVotes, m)
+				return false
+			}
+			return true
+		})
+	}
+	g.messages = append(g.messages, lateVotes...)
+	g.runUntilIdle(deliverAll)
+	require.True(t, g.hosts[2].replica.IsReadyLeader())
+	for _, h := range g.hosts[1:] {
+		require.Equal(t, g.hosts[2].replica.election.transferTerm, h.replica.GetTerm())
+	}
+}
+
+func TestTransfer_IsFollowedByAnElectionAtOnceIfTheTargetFails(t *testing.T) {
+	g, _ := newFailoverGroup(t)
+	require.NoError(t, g.hosts[1].replica.TransferLeadership(2))
+	g.runUntilIdle(func(m wire.Message) bool { return !IsFromLeader(m.Kind) })
+	g.downNodeIDs = []uint32{2}
+	for _, nodeID := range []uint32{1, 3, 4, 5} {
+		g.hosts[nodeID].replica.HandlePeerChange(testLink{g, 2}, false)
+	}
+	g.runUntilIdle(deliverAll)
+	require.True(t, g.hosts[1].replica.IsReadyLeader())
 }
