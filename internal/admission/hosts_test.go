@@ -2,6 +2,7 @@ package admission
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -315,4 +316,53 @@ func TestController_GivesCreditsIfAFixedLimitKeepsRefusing(t *testing.T) {
 
 	require.Less(t, runUntilCredits(60_000, 12, capacityPerMs), maxRequestCount)
 	require.True(t, controller.HasCredits())
+}
+
+type modelPhase struct{ durationMs, loadPercent, speedPercent, commitDelayMs int }
+
+// runPhases returns the count of errors.
+func (m *nodeModel) runPhases(phases ...modelPhase) (errorCount int) {
+	for _, phase := range phases {
+		m.speedPercent, m.commitDelay = phase.speedPercent, time.Duration(phase.commitDelayMs)*time.Millisecond
+		result := m.runFor(phase.durationMs, phase.loadPercent)
+		errorCount += result.refusedCount + result.timeoutCount
+	}
+	return errorCount
+}
+
+func TestController_RefusesNothingInASlowdownThatCallersCanAwait(t *testing.T) {
+	t.Parallel()
+	for name, phases := range map[string][]modelPhase{
+		"short stall":     {{2000, 70, 100, 2}, {400, 70, 0, 2}, {1500, 70, 100, 2}},
+		"5% speed":        {{5000, 70, 100, 2}, {2000, 70, 5, 2}, {1500, 70, 100, 2}},
+		"30% speed":       {{5000, 70, 100, 2}, {2000, 70, 30, 2}, {1500, 70, 100, 2}},
+		"long stall":      {{5000, 20, 100, 2}, {20_000, 20, 0, 2}, {1000, 20, 5, 2}, {10_000, 20, 100, 2}},
+		"uneven arrivals": append([]modelPhase{{5000, 20, 100, 2}}, slices.Repeat([]modelPhase{{700, 25, 5, 2}, {100, 5, 5, 2}}, 20)...),
+		"slower commits": append([]modelPhase{{5000, 25, 100, 2}}, slices.Repeat([]modelPhase{
+			{150, 25, 100, 100}, {150, 25, 100, 200}, {150, 25, 100, 300}, {150, 25, 100, 400}, {150, 25, 100, 500}, {150, 25, 100, 600},
+			{150, 25, 100, 700}, {150, 25, 100, 800}, {150, 25, 100, 900}, {150, 25, 100, 300}, {150, 25, 100, 2},
+		}, 5)...),
+	} {
+		m := newNodeModel(60)
+		m.timeout = time.Minute
+		require.Zero(t, m.runPhases(phases...), name)
+	}
+}
+
+func TestController_EndsTheCreditsIfCommitsHaveBecomeSlowMeanwhile(t *testing.T) {
+	m := newNodeModel(60)
+	m.timeout = time.Minute
+	require.Positive(t, m.runPhases(modelPhase{3000, 300, 100, 2}, modelPhase{3000, 300, 100, 150}, modelPhase{2000, 70, 100, 150}))
+	require.Zero(t, m.runFor(3000, 70).refusedCount)
+}
+
+func TestController_BoundsTheLatencyOfAMildOverload(t *testing.T) {
+	for _, loadPercent := range []int{110, 150} {
+		m := newNodeModel(60)
+		m.timeout = time.Minute
+		m.runPhases(modelPhase{9000, loadPercent, 100, 2})
+		latencies := m.runFor(3000, loadPercent).latencies
+		require.Greater(t, len(latencies), 3000*nodeCapacityPerMs*95/100, "%d%% load", loadPercent)
+		require.Less(t, latencies[len(latencies)*99/100], 72*time.Millisecond, "%d%% load", loadPercent)
+	}
 }
