@@ -43,7 +43,7 @@ Five nodes shared two cores of a busy host, with `overload --warmup 3s --baselin
 | HTTP | `1cc5c160`, and an earlier form of this rule | 2 each | 8 to 10, and 9 to 10 | 442 to 477, and 401 to 424 | 932 to 950, and 851 to 870 | 0 |
 
 **The goodput is the same, and the tail is worse.** The three runs with elections had the highest p99, and 9,000 to 19,000 refusals by nodes after the onset. A traced run with such figures had spread its leaders during the overload, and each new leader
-then had an onset of its own. The elections were not traced, and no run was on an idle host.
+then had an onset of its own. The elections [came from those moves](slow-target-of-a-transfer.md). No run was on an idle host.
 
 - **Pauses.** `services` ran at 8,000 writes/s from 500 clients for 60 s, on one core per node. The leader, three followers or the generator got 54 stops of 100 to 500 ms, and each core a busy loop for half of the time. There was no error, and the longest write took 826 ms.
   The old build had no error either, so this run does not show the gain. Only the model does.
@@ -53,7 +53,9 @@ then had an onset of its own. The elections were not traced, and no run was on a
 ## What it costs
 
 - The onset of an overload takes longer, because nothing is refused before the credits, and the first burst does not count. The onset of a surge lasts about 0.3 s plus 1/64 of the timeout.
-- An overload of under 1.5 times the usual arrivals builds a backlog of half of the timeout first, or meets the fixed limits.
+- An overload of under 1.5 times the usual arrivals builds a backlog of half of the timeout first, or [meets the fixed limits](fixed-limit-without-credits.md).
+- The backlog of a stall is not shed. At 95% of the capacity, that of 3 s takes a minute to drain.
+- For about 3 s after a node's load has begun, a slowdown counts as a surge.
 - A node that takes over the leaders of an overloaded one detects that by itself, and so has an onset of its own. A leader could hand its window over with its shard, which was not built.
 - A closed loop that brings a node over 0.5 s of backlog in a surge still gets credits, and keeps them while it sheds. Its repeats look like an open load. A trial without credits would tell them apart, at the price of a new onset each time.
 

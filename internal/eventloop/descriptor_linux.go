@@ -231,7 +231,7 @@ func (d *pollDriver) updateInterest() {
 }
 
 func (d *pollDriver) handleEvents(events uint32) {
-	d.socket.loop.recordProgress()
+	d.socket.loop.RecordProgress()
 	if events&unix.EPOLLOUT != 0 {
 		d.flush()
 	}

@@ -146,20 +146,21 @@ func (l *Loop) Poll(timeout time.Duration) {
 		}
 		l.endWait(timeout)
 	}
-	l.recordProgress()
+	l.RecordProgress()
 	l.wakeDeferred()
 	l.serveNotified()
 	l.isWoken.Store(false)
 }
 
-func (l *Loop) recordProgress() {
+// RecordProgress follows each step of work, so that a long cycle of many steps does not count as blocked.
+func (l *Loop) RecordProgress() {
 	if !l.hasProgressed.Load() {
 		l.hasProgressed.Store(true)
 	}
 }
 
-// TakeProgress reports whether the loop waits, or has polled or served a socket since the
-// last call. It is false only while one handler, or the code between two polls, keeps running.
+// TakeProgress reports whether the loop waits, or has recorded progress since the
+// last call. It is false only while one handler, or one step between two polls, keeps running.
 func (l *Loop) TakeProgress() bool {
 	return l.hasProgressed.Swap(false) || l.waitState.Load() != stateRunning
 }
@@ -210,7 +211,7 @@ func (l *Loop) serveNotified() {
 	for _, s := range sockets {
 		s.isNotified.Store(false)
 		s.serveNotification()
-		l.recordProgress()
+		l.RecordProgress()
 	}
 	l.wakeDeferred()
 	l.servedCount += len(sockets)

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/eventloop"
 )
 
 func TestIntake_DelaysOnlyBatchedTasksAndAtMostForItsInterval(t *testing.T) {
@@ -22,4 +24,15 @@ func TestIntake_DelaysOnlyBatchedTasksAndAtMostForItsInterval(t *testing.T) {
 		time.Sleep(i.timeout)
 		require.False(t, i.mustWait(1))
 	})
+}
+
+// An overloaded worker can need over a second for the frames of one cycle.
+func TestHandleFrame_ShowsTheWatchdogThatTheWorkerIsNotBlocked(t *testing.T) {
+	w := &worker{loop: eventloop.New(), links: []*link{nil, {}}}
+	defer w.loop.Close()
+	for range 2 {
+		require.False(t, w.loop.TakeProgress())
+		w.handleFrame(frame{nodeID: 1})
+		require.True(t, w.loop.TakeProgress())
+	}
 }

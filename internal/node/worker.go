@@ -301,6 +301,7 @@ func (w *worker) runTasks(input *inbox) {
 func (w *worker) startTasks(quotaBytes int) (finishedBytes int) {
 	w.runnable = slices.DeleteFunc(w.runnable, func(hosted *hostedReplica) bool {
 		startedBytes, hasBacklog := hosted.StartTasks(quotaBytes)
+		w.loop.RecordProgress()
 		if hosted.runnable = hasBacklog; !hasBacklog {
 			finishedBytes += startedBytes
 		}
@@ -311,6 +312,7 @@ func (w *worker) startTasks(quotaBytes int) (finishedBytes int) {
 }
 
 func (w *worker) handleFrame(received frame) {
+	w.loop.RecordProgress()
 	source, m := w.getLink(received.nodeID), &w.message
 	for decoder := wire.NewDecoder(received.messages); decoder.Len() > 0; {
 		shard, body := decoder.ReadEnvelope()
@@ -375,6 +377,7 @@ func (w *worker) markDirty(hosted *hostedReplica) {
 
 func (w *worker) processReplica(hosted *hostedReplica) {
 	hosted.Process()
+	w.loop.RecordProgress()
 	if hosted.GetTerm() != hosted.publishedTerm {
 		w.publishLeader(hosted)
 	}
