@@ -63,7 +63,8 @@ In the model, with speeds that differ twofold, a closed loop has 94% or more of 
 
 ## Limits
 
-- With other random seeds, 2 of 72 runs of the model with a third of one node's CPU stay below 90% of the other nodes' rate. The slow node seems to get a shard back too early.
+- A node with a high latency can lose its last shard to noise in the stolen time, and is then given leaders again: in 8 of 180 runs of the model with other seeds. [They now leave it early](recently-moved-leaders.md).
+- Other processes count as a node's utilization whatever their priority. If they keep its cores over 85% busy, a node without leaders gains none by load.
 - A shard that makes any node refuse requests, but has a low rate of served ones, drives the other shards off its node, and can move once a minute itself.
 - A whole copyset that is slow limits a closed loop, and no leader helps.
 - A load that one node could lead stays spread on separate machines unless it is light, which costs it some latency.

@@ -31,4 +31,4 @@ It stays slow until it has not been throttled for 3 s. In the same check, the lo
 - **The shards of a node that could not lead stayed with the former leader of the copyset:** 68 against 33. Only in a concentrated copyset did a leader yield to a better successor. Now it does in both.
   `TestSaturatedCopyset_DividesTheShardsOfANodeThatCannotLead` has 24 of 60 on one node without that.
 - **A leader whose commits took over 200 ms could hand nothing over.** A transfer waits for the entries in flight, and was abandoned after 200 ms. On 45 machines, a node with 2 s per write kept 35 shards for 10 s.
-  That cause was read from the code, and `TestTransfer_WaitsForSlowCommitsUpToALimit` shows it. The wait may now last 2 s, and reads of that shard wait as long.
+  That cause was read from the code, and `TestTransfer_WaitsForSlowCommitsUpToALimit` shows it. The wait may now last 2 s, and so may a read of that shard that needs a log entry, as for an expiry. Other reads do not wait for a transfer.

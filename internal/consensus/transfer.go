@@ -18,7 +18,7 @@ const (
 	loadedSpacingTicks = 5 * stableTicks
 	// cutLinkTicks exceeds the time in which all voters notice that a node has stopped or started.
 	cutLinkTicks = 2 * stableTicks
-	// maxDrainTicks bounds the wait of a transfer for the leader's own commits, which holds reads too.
+	// maxDrainTicks bounds the wait of a transfer for the leader's own commits, which also holds the reads that need an entry.
 	maxDrainTicks = 2 * stableTicks
 )
 

@@ -10,7 +10,7 @@ import (
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-// modelLoad is the load of a node that leads a data shard. Other nodes are idle, and all share one machine.
+// modelLoad is the load of a node that leads a data shard. Other nodes are idle, and all share one machine by default.
 type modelLoad struct {
 	worker, readers, cores    float64
 	requestRate, callRate     uint64
@@ -56,7 +56,9 @@ func (m *model) runUnderLoad(planner *Planner, duration time.Duration, getLoad f
 				node.load.SaturationRate = load.requestRate
 			}
 			node.load.RefusedCount += load.refusedRate
-			node.load.WaitingCount, node.load.MachineId = load.waitingCount, 1
+			if node.load.WaitingCount, node.load.MachineId = load.waitingCount, 1; m.hasSeparateMachines {
+				node.load.MachineId = uint64(id)
+			}
 		}
 		m.runRound(planner, 1)
 		m.transferLeaders()
@@ -132,15 +134,20 @@ func TestPlanner_ConcentratesNoCopysetWhileAnotherIsSaturated(t *testing.T) {
 }
 
 func TestPlanner_SpreadsOnlyIfAnotherMachineHasSpareCPU(t *testing.T) {
-	for name, test := range map[string]struct{ followerBusyNs, socketCount, expectedCount int }{
-		"full machine":   {9e8, 0, 1},
-		"busy machine":   {7e8, 300, 1},
-		"few clients":    {7e8, 1, 5},
-		"half a machine": {5e8, 300, 5},
+	for name, test := range map[string]struct {
+		hasSeparateMachines                        bool
+		followerBusyNs, socketCount, expectedCount int
+	}{
+		"full separate machines": {true, 9e8, 0, 1},
+		"busy separate machines": {true, 7e8, 300, 5},
+		"full machine":           {false, 9e8, 0, 1},
+		"busy machine":           {false, 7e8, 300, 1},
+		"few clients":            {false, 7e8, 1, 5},
+		"half a machine":         {false, 5e8, 300, 5},
 	} {
 		m, planner := newLoadedModel(t, 5)
 		leaderID := m.shards[1].leaderID
-		m.hasIdleMachines = true
+		m.hasIdleMachines, m.hasSeparateMachines = true, test.hasSeparateMachines
 		for range 5 {
 			for id, node := range m.nodes {
 				node.load = node.load.CloneVT()
@@ -274,6 +281,16 @@ func TestPlanner_ConcentratesALoadOfCallsOnlyIfSpreadLeadersFillTheMachineAndSer
 	require.True(t, planner.copysets[0].concentratedAt.IsZero())
 	m.runWithCalls(planner, 2*minConcentrationDelay, 0.95, 15_000)
 	require.Equal(t, 1, m.countLeaders())
+}
+
+func TestPlanner_KeepsALoadOfCallsSpreadOnSeparateMachines(t *testing.T) {
+	m, planner := newLoadedModel(t, 5)
+	m.hasSeparateMachines = true
+	m.runWithCalls(planner, time.Second, 0.7, 100_000)
+	require.Equal(t, 5, m.countLeaders())
+	m.runWithCalls(planner, maxConcentrationDelay+time.Minute, 0.95, 15_000)
+	require.Equal(t, 5, m.countLeaders())
+	require.True(t, planner.copysets[0].concentratedAt.IsZero())
 }
 
 func TestPlanner_SpreadsNoLoadOfCallsForASampleThatIncludesAnIdleTime(t *testing.T) {

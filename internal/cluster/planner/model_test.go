@@ -57,11 +57,13 @@ type modelShard struct {
 type model struct {
 	// hasIdleMachines is false for machines that are 70% busy under load.
 	hasIdleMachines bool
-	t               require.TestingT
-	now             time.Time
-	plan            *adminv1.Plan
-	nodes           map[uint32]*modelNode
-	shards          []modelShard
+	// hasSeparateMachines gives each node its own machine ID under load.
+	hasSeparateMachines bool
+	t                   require.TestingT
+	now                 time.Time
+	plan                *adminv1.Plan
+	nodes               map[uint32]*modelNode
+	shards              []modelShard
 	// locations is indexed by store ID.
 	locations   map[uint64]string
 	lastStoreID uint64

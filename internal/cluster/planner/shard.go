@@ -33,7 +33,7 @@ type shardState struct {
 	// awaitsReaders stops the shard's move. readerWaitTime is when that move first waited.
 	awaitsReaders  bool
 	readerWaitTime time.Time
-	// leaderMovedAt is when proposeShares last changed the preferred leader.
+	// leaderMovedAt is when proposeShares last changed the preferred leader. An early move counts as made when it was due.
 	leaderMovedAt time.Time
 }
 

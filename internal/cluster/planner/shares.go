@@ -46,7 +46,7 @@ const (
 
 	// shareInterval separates two moves in the cluster, because each sends the topology to all nodes and clients.
 	shareInterval = 2 * time.Second
-	// minLeaderTime is how long a moved leader stays, which bounds the moves of a shard that delays any node.
+	// minLeaderTime is how long a moved leader stays on average, which bounds the moves of a shard that delays any node.
 	minLeaderTime = time.Minute
 	// lastingSlowTime exceeds the time for which one brief fault makes a node slow.
 	lastingSlowTime = 15 * time.Second
@@ -280,12 +280,21 @@ func (p *Planner) divideLeaders(now time.Time) (leaderIDs map[uint32]uint32) {
 	var changedIDs []uint32
 	for _, shard := range movable {
 		if targetID := leaderIDs[shard.ShardID]; targetID != 0 {
-			p.shards[shard.ShardID].leaderMovedAt, changedIDs = now, append(changedIDs, shard.LeaderID, targetID)
+			movedAt := &p.shards[shard.ShardID].leaderMovedAt
+			*movedAt = slices.MaxFunc([]time.Time{now, movedAt.Add(minLeaderTime)}, time.Time.Compare)
+			changedIDs = append(changedIDs, shard.LeaderID, targetID)
 		}
 	}
 	slices.Sort(changedIDs)
 	p.restartShares(slices.Compact(changedIDs))
 	return leaderIDs
+}
+
+// mayMoveLeader limits a shard to one move per minLeaderTime in the long run. It may take its next move early from a
+// lagging node whose peers have room, because that node may have slowed down after it had gained the shard.
+func (p *Planner) mayMoveLeader(shardID, leaderID uint32, now time.Time) bool {
+	elapsed, leader := now.Sub(p.shards[shardID].leaderMovedAt), p.nodes[leaderID]
+	return elapsed >= minLeaderTime || elapsed >= 0 && leader != nil && leader.share.isLagging() && p.findPeerMedian(leader, getSaturationFactor) == 1
 }
 
 // describeShares returns the arguments of placement.DivideLeaders. A capacity follows from the shards that a node
@@ -310,7 +319,7 @@ func (p *Planner) describeShares(now time.Time) (nodes map[uint32]*placement.Lea
 				leaderID = p.shards[id].leaderID
 			}
 			ledLoads[p.shards[id].leaderID] += weight
-			if plannedLoads[leaderID] += weight; !state.IsConcentrated && p.plan.Targets[id] == nil && now.Sub(p.shards[id].leaderMovedAt) >= minLeaderTime {
+			if plannedLoads[leaderID] += weight; !state.IsConcentrated && p.plan.Targets[id] == nil && p.mayMoveLeader(id, leaderID, now) {
 				movable = append(movable, placement.LedShard{ShardID: id, LeaderID: leaderID, NodeIDs: placed.NodeIds, Weight: weight})
 			}
 		}

@@ -191,6 +191,36 @@ func TestShares_LeaveANodeWithAThirdOfItsCPU(t *testing.T) {
 	}
 }
 
+func TestShares_LeaveANodeThatSlowsDownJustAfterItHasGainedLeaders(t *testing.T) {
+	runFleetModels(t, 5, func(t *testing.T, f *fleetModel) {
+		f.startModerateLoad()
+		f.offeredRate *= 0.7
+		f.machines[4].latencyFactor = 3
+		f.runFor(15 * time.Second)
+		require.Greater(t, f.countLedShards(2), 35)
+		f.machines[4].latencyFactor, f.machines[2].speed = 1, 0.05
+		f.runFor(20 * time.Second)
+		require.Zero(t, f.countLedShards(2))
+	})
+}
+
+// The latency of shard 1 follows it to any node.
+func TestShares_MoveAShardThatDelaysAnyNodeOncePerMinLeaderTime(t *testing.T) {
+	runFleetModels(t, 5, func(t *testing.T, f *fleetModel) {
+		const intervalCount = 5
+		f.startModerateLoad()
+		f.offeredRate *= 0.5
+		firstTerm := f.shards[1].term
+		for range intervalCount * minLeaderTime / time.Second {
+			machine := f.machines[f.shards[1].leaderID]
+			machine.speed = 0.05
+			f.runSecond()
+			machine.speed = 1
+		}
+		require.LessOrEqual(t, int(f.shards[1].term-firstTerm), intervalCount+1)
+	})
+}
+
 func TestShares_IgnoreNoiseAndPauses(t *testing.T) {
 	runFleetModels(t, 15, func(t *testing.T, f *fleetModel) {
 		f.startModerateLoad()
