@@ -64,6 +64,7 @@ In the model, with speeds that differ twofold, a closed loop has 94% or more of 
 ## Limits
 
 - A node with a high latency can lose its last shard to noise in the stolen time, and is then given leaders again: in 8 of 180 runs of the model with other seeds. [They now leave it early](recently-moved-leaders.md).
+- If all hosts withhold 40 to 50% of the CPU time, its noise moves 54 to 140 of 165 leaders a minute in the model. At 30% that is 0 to 21, and at 20% none.
 - Other processes count as a node's utilization whatever their priority. If they keep its cores over 85% busy, a node without leaders gains none by load.
 - A shard that makes any node refuse requests, but has a low rate of served ones, drives the other shards off its node, and can move once a minute itself.
 - A whole copyset that is slow limits a closed loop, and no leader helps.

@@ -56,6 +56,8 @@ func (l *nodeLoad) isOverloaded() bool {
 		float64(l.counters.GetWaitingCount()) > minWaitingCount+l.requestRate*maxWaitingTime.Seconds()
 }
 
+func (l *nodeLoad) isUnderLoad() bool { return l.utilization > watchedUtilization || l.isOverloaded() }
+
 func (l *nodeLoad) isBusyWithCalls() bool {
 	return l.utilization > fittingUtilization && l.callRate > minCallShare*l.requestRate
 }
@@ -142,7 +144,7 @@ func (p *Planner) AwaitsShardRates() bool { return p.awaitsShardRates }
 // IsUnderLoad reports whether some node is so busy that the caller should poll every LoadPollInterval.
 func (p *Planner) IsUnderLoad() bool {
 	for _, node := range p.nodes {
-		if node.load.utilization > watchedUtilization || node.load.isOverloaded() {
+		if node.load.isUnderLoad() {
 			return true
 		}
 	}

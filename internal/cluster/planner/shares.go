@@ -148,13 +148,19 @@ func getStealFactor(node *nodeState) float64 {
 
 func addToMean(mean, value float64) float64 { return (value + 2*cmp.Or(mean, value)) / 3 }
 
+// areIdle reports whether the nodes have so little work that their machines' utilizations show only other processes.
+func (p *Planner) areIdle(nodeIDs []uint32) bool {
+	load := p.sumLoads(nodeIDs)
+	return load.requestRate < minRelievedRate && !slices.ContainsFunc(load.nodes, (*nodeLoad).isUnderLoad)
+}
+
 // trackShares adds the new samples to the evidence.
 func (p *Planner) trackShares() {
 	var sampled []*nodeState
 	for _, node := range p.nodes {
 		share := &node.share
 		switch {
-		case !node.isFit() || !node.load.hasSample || len(share.peerIDs) == 0:
+		case !node.isFit() || !node.load.hasSample || p.areIdle(share.peerIDs):
 			*share = shareState{peerIDs: share.peerIDs}
 		case share.hasNewSample && !share.isSettling:
 			utilization := node.load.utilization

@@ -19,7 +19,9 @@ type modelMachine struct {
 	// stolenShare is the part of the CPU time that the host withholds.
 	speed, stolenShare float64
 	// latencyFactor is a delay that no utilization shows.
-	latencyFactor        float64
+	latencyFactor float64
+	// foreignUtilization is that of other processes, which delay no request.
+	foreignUtilization   float64
 	hasPreviousRelease   bool
 	ledRate, utilization float64
 }
@@ -115,7 +117,7 @@ func (f *fleetModel) addCounters(nodeID uint32, refusedRate float64) {
 	load.ElapsedNs += 1e9
 	load.WorkerBusyNs[0] += uint64(0.8 * busyNs)
 	load.CoreBusyNs += uint64(0.7 * (busyNs - stolenNs))
-	load.MachineBusyNs += uint64(busyNs)
+	load.MachineBusyNs += uint64(min(busyNs+1e9*machine.foreignUtilization, 1e9))
 	load.RequestCount += uint64(machine.ledRate)
 	latencyUs := 5000 * machine.latencyFactor * f.drawNoise(0.15) / (1 - machine.stolenShare) / (1.05 - math.Pow(machine.utilization, 4))
 	if f.random.IntN(50) == 0 {
@@ -221,6 +223,18 @@ func TestShares_MoveAShardThatDelaysAnyNodeOncePerMinLeaderTime(t *testing.T) {
 	})
 }
 
+func TestShares_IgnoreOtherProcessesOnIdleNodes(t *testing.T) {
+	runFleetModels(t, 5, func(t *testing.T, f *fleetModel) {
+		f.startModerateLoad()
+		f.offeredRate = 1
+		for id := range uint32(3) {
+			f.machines[id+1].foreignUtilization = 0.99
+		}
+		f.runFor(2 * time.Minute)
+		require.Zero(t, f.transferCount)
+	})
+}
+
 func TestShares_IgnoreNoiseAndPauses(t *testing.T) {
 	runFleetModels(t, 15, func(t *testing.T, f *fleetModel) {
 		f.startModerateLoad()
@@ -259,6 +273,21 @@ func TestShares_LeaveTwoNodesThatLoseAQuarterOfTheirCPU(t *testing.T) {
 		require.Less(t, f.countLedShards(1)+f.countLedShards(5), 33/2)
 		require.Zero(t, f.refusedCount)
 	})
+}
+
+// No leader should move with either stolenShare. See docs/reference/known-issues.md.
+func TestExpectedFailure_SharesIgnoreCPUTimeThatAllHostsWithhold(t *testing.T) {
+	for stolenShare, expectsTransfers := range map[float64]bool{0.15: false, 0.5: true} {
+		runFleetModels(t, 5, func(t *testing.T, f *fleetModel) {
+			f.startModerateLoad()
+			f.offeredRate /= 2
+			for _, machine := range f.machines {
+				machine.stolenShare = stolenShare
+			}
+			f.runFor(2 * time.Minute)
+			require.Equal(t, expectsTransfers, f.transferCount > 0, "stolen share %v", stolenShare)
+		})
+	}
 }
 
 func TestShares_LeaveANodeWhoseRequestsWaitLonger(t *testing.T) {
