@@ -34,6 +34,19 @@ The p50 is 1 to 2 ms without the expiry, and the five nodes share 8 cores, which
 An independent check by a model let 128 callers write 1.5 million holds in transactions of 50, and all of them expire at once. The window grew with the requests in progress, so the writes outran the sweeps.
 749,000 refunds were pending at the end of the load, and took 29 s more. Without a window none was pending. The window now grows with the operations in progress, and none is pending.
 
+## Slow commits still delay refunds
+
+A sweep counts until its entry is applied, so even an idle worker expires only 512 records per commit. That can exceed the promised 2 s. The same check tried to release the window with the proposal, on a busy host:
+
+| A sweep counts | Not at all | **Until it is applied** | Until it is proposed |
+|---|---|---|---|
+| Seconds to refund 100,000 holds, with 0, 10 and 30 ms added to each sync | 1.0, 1.1, 0.9 | 0.9, 2.8, 5.8 | 1.2, 1.0, 1.3 |
+| Write p50 while 1.5 million expire, ms | Not repeated | 14, 13 | 16, 16, 176, 221 |
+| Seconds until those were refunded | Not repeated | 18, 16 | 11, 11, 15, 17 |
+
+The runs did not alternate, and the two slow ones ran at the same time. They may show the original bug, so the change was not kept. A window that grows while the worker's queues are short was not tried.
+`TestExpectedFailure_SweepLeavesTheWindowBeforeItsEntryCommits` shows the cause.
+
 ## Cost
 
 A corrected counter releases its blocked records within 5 s plus 1 s per 10,000 of them, instead of within 5 s. Beyond 256 blocked records, several timers of one key may not merge.

@@ -81,3 +81,15 @@ func TestSweepWindow_GrowsWithTheOperationsInProgress(t *testing.T) {
 	last.runUntilIdle(connectAll)
 	require.Equal(t, sweepWindowCount, leader.scratch.load.getSweepWindowCount())
 }
+
+// The latency of commits therefore bounds the rate of a worker's sweeps. See journal/mass-expiry.md.
+func TestExpectedFailure_SweepLeavesTheWindowBeforeItsEntryCommits(t *testing.T) {
+	finished := startDueShards(t)[0].hosts[1].replica
+	task := new(Task)
+	task.Initialize(1, 1, &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Put, Key: []byte("{q}/key"), Value: []byte("1")}}})
+	finished.SubmitTask(task)
+	finished.StartTasks(testQuotaBytes)
+	finished.ResumeTask(finished.leader.sweeper.task, nil)
+	require.Less(t, finished.leader.appliedCount, finished.leader.sweeper.minAppliedCount)
+	require.NotZero(t, finished.leader.sweeper.reservedCount)
+}
