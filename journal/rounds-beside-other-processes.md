@@ -39,4 +39,4 @@ With a reported utilization of 50%, and so rounds of 2 ms, it did not:
 | `uniform` at 20,000 writes/s | 6.8, 6.4, 7.4 | 5.5, 5.1, 5.3 |
 | `services` at 27,800 writes/s from 1,000 TLS clients | 10.6, 9.2, 12.2 | 6.9, 9.3, 7.4 |
 
-The utilization at which rounds begin to pay is unknown. Finding it needs separate machines.
+On 45 machines they did not pay either, so they were [removed](rounds.md#why-they-were-removed), with the tests named here.

@@ -3,7 +3,9 @@ kind: decision
 area: performance
 status: current
 ---
-# A busy node syncs and sends in rounds
+# Rounds of syncs and packets were built, and removed
+
+Commits `e0bfeee1`, `efd10420` and `d3e1975c` have the code. Rounds halved the syncs, but [gained no latency on the fleet](#why-they-were-removed), and lengthened commits at a moderate load, which breaks promise 7.
 
 ## Problem
 
@@ -36,7 +38,7 @@ Only the last was built. The others are estimates for one direction of a pair of
 | A batch leaves early with an acknowledgement, or the batches of lazy followers and their acknowledgements wait for another packet | 800 to 900 | The workers still send separately, and the syncs remain |
 | A pause after each packet of a connection | 500 | A commit waits for the batch, then for the pause, and for another one on the way back |
 | All workers send at multiples of a common interval | 500 | The same wait on the way back, and the syncs remain |
-| **One sync per interval, and everything leaves when it ends** | 300 to 500 | Chosen |
+| **One sync per interval, and everything leaves when it ends** | 300 to 500 | Built |
 
 An acknowledgement cannot leave before its sync, so that is the one moment at which sending delays nothing. The wait moves in front of the follower's sync, where it also saves syncs. All four followers get each round, because
 their packets leave anyway, so a commit takes the faster two of four again. No message changes, and a node needs no such peer.
@@ -71,6 +73,18 @@ The shortest recent round trip measures the network alone, and leaves one host w
 ## Cost
 
 A commit waits for about half a round at the leader, and again at the follower: see [the measurements](rounds-beside-other-processes.md). At 100 writes/s in the model the p50 was 3.9 and 3.8 ms, against 3.8 twice without rounds. A busy node without writes has no syncs, so the confirmation of a read waits for up to two rounds instead of 2 ms, unless its stream has nothing outstanding. That was not measured.
+
+## Why they were removed
+
+An independent check by a model [measured longer commits](rounds-beside-other-processes.md) at a utilization of 50%. So both designs ran on 45 machines, under `services` at 250,000 writes/s from 2,000 TLS clients on 20 generators.
+The runs alternated, and each lasted 18 s after a restart. A latency is the median generator's, and the figures of nodes are means of the best 90%.
+
+| | p50, ms | p99, ms | Kernel, vCPUs | Syncs/s | Mean commit, ms |
+|---|---|---|---|---|---|
+| Rounds | 16.4, 16.6 | 40, 42 | 1.70, 1.59 | 494, 590 | 7.5, 6.7 |
+| **No rounds** | 16.8, 16.8 | 41, 42 | 1.71, 1.69 | 969, 929 | 7.0, 6.9 |
+
+The gain on one copyset had been one run, with longer rounds than `d3e1975c` has. The packets of clients are two thirds of all, and rounds do not touch them. In the second run without rounds, the worst generator had a p99 of 1.5 s.
 
 ## Wrong guesses, and what remains
 

@@ -25,12 +25,6 @@ const (
 	maxBatchSize = 256 << 10
 )
 
-// SetRound follows SetTime. While interval is positive, the worker sends in rounds of about that length, and
-// isDue marks the cycle of one. All batches then leave with the round, and their own timers only cover a late one.
-func (s *StreamSet) SetRound(interval time.Duration, isDue bool) {
-	s.lateRoundDelay, s.isRoundDue = 2*interval, isDue
-}
-
 // SealBatches sends the open batches that are due. It returns the time until the next
 // one is, unless an acknowledgement comes first.
 func (s *StreamSet) SealBatches() (timeout time.Duration) {
@@ -55,12 +49,10 @@ func (s *Stream) getSealDelay() time.Duration {
 	switch count := s.batches.GetCount(); {
 	case count >= maxStreamWindow:
 		return math.MaxInt64
-	case s.set.isRoundDue:
-		return 0
 	case !s.open.isUrgent:
-		return s.sealTime + max(lazyInterval, s.set.lateRoundDelay) - s.set.now
+		return s.sealTime + lazyInterval - s.set.now
 	case count > 0:
-		return s.sealTime + max(batchInterval, s.set.lateRoundDelay) - s.set.now
+		return s.sealTime + batchInterval - s.set.now
 	default:
 		return 0
 	}

@@ -103,9 +103,6 @@ type StreamSet struct {
 	listed     []*Stream
 	now        time.Duration
 	submission submission
-	// These two are set by SetRound.
-	lateRoundDelay time.Duration
-	isRoundDue     bool
 
 	received   fifo.Queue[receivedBatch]
 	accepted   fifo.Queue[acceptedRecord]

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -54,27 +53,4 @@ func TestLeader_DelaysNoWriteForAFullWindowOrALearner(t *testing.T) {
 	g, _ = newStreamingGroup(t, 1, 1)
 	g.proposeAndSeal()
 	require.False(t, g.proposeAndSeal())
-}
-
-func TestSealBatches_SendsAllWithARoundOrOnceItIsLate(t *testing.T) {
-	const interval = 3 * time.Millisecond
-	g, leader := newStreamingGroup(t, 3, 0)
-	h := g.hosts[1]
-	leader.findMember(3).isLazy = true
-	countOpenRecords := func() int {
-		return h.streamLinks[2].stream.open.recordCount + h.streamLinks[3].stream.open.recordCount
-	}
-	h.streams.SetRound(interval, true)
-	g.proposeAndSeal()
-	g.proposeAndSeal()
-	require.Zero(t, countOpenRecords())
-
-	h.streams.SetRound(interval, false)
-	g.proposeAndSeal()
-	h.streams.SetTime(h.streams.now + interval)
-	require.Equal(t, interval, h.streams.SealBatches())
-	require.Equal(t, 2, countOpenRecords())
-	h.streams.SetTime(h.streams.now + interval)
-	h.streams.SealBatches()
-	require.Zero(t, countOpenRecords())
 }

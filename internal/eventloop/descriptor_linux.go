@@ -178,14 +178,16 @@ func (l *Loop) newDriver(s *Socket, connection net.Conn) (driver, error) {
 	return d, err
 }
 
-func (d *pollDriver) queue(data []byte) {
+func (d *pollDriver) write(data []byte) {
 	if _, err := d.connection.Write(data); err != nil {
 		d.socket.closeWithCause(err)
+	} else {
+		d.sendOutput()
 	}
 }
 
-// flush notifies the socket when it becomes blocked, and when that ends.
-func (d *pollDriver) flush() {
+// sendOutput notifies the socket when it becomes blocked, and when that ends.
+func (d *pollDriver) sendOutput() {
 	if hasSent, err := d.flushOutput(); err != nil {
 		d.socket.closeWithCause(err)
 	} else if hasSent && (d.getUnsentSize() > 0) != d.isBlocked.Load() {
@@ -233,7 +235,7 @@ func (d *pollDriver) updateInterest() {
 func (d *pollDriver) handleEvents(events uint32) {
 	d.socket.loop.RecordProgress()
 	if events&unix.EPOLLOUT != 0 {
-		d.flush()
+		d.sendOutput()
 	}
 	if d.socket.acceptsInput() && events&^unix.EPOLLOUT != 0 {
 		d.readInput()
@@ -258,9 +260,7 @@ func (d *pollDriver) readInput() {
 		}
 		if errors.Is(err, errWouldBlock) {
 			// TLS answers a key update while it reads.
-			if !d.socket.awaitsFlush.Load() {
-				d.flush()
-			}
+			d.sendOutput()
 			return
 		} else if err != nil {
 			d.socket.release(err)

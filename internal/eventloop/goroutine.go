@@ -74,14 +74,13 @@ func (d *goroutineDriver) hasUnreadInput() bool {
 	return len(d.input) > 0
 }
 
-func (d *goroutineDriver) queue(data []byte) {
+func (d *goroutineDriver) write(data []byte) {
 	d.mutex.Lock()
 	d.output.appendBytes(data)
 	d.unsentSize += len(data)
 	d.mutex.Unlock()
+	wakeup.Signal(d.outputAdded)
 }
-
-func (d *goroutineDriver) flush() { wakeup.Signal(d.outputAdded) }
 
 func (d *goroutineDriver) getUnsentSize() int {
 	d.mutex.Lock()

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"io"
 	"net"
-	"os"
 	"runtime"
 	"sync"
 	"testing"
@@ -217,26 +216,4 @@ func TestWake_IsNeverLost(t *testing.T) {
 		}
 	}
 	require.Empty(t, requests)
-}
-
-func TestSocket_SendsQueuedDataInOrderWithTheNextWriteOrFlush(t *testing.T) {
-	runWithEachDriver(t, nil, func(t *testing.T, f *fixture) {
-		requireInput := func(expected string) {
-			actual := make([]byte, len(expected))
-			_, err := io.ReadFull(f.client, actual)
-			require.NoError(t, err)
-			require.Equal(t, expected, string(actual))
-		}
-		socket := f.handler.socket
-		socket.Queue([]byte("a"))
-		require.NoError(t, f.client.SetReadDeadline(time.Now().Add(20*time.Millisecond)))
-		_, err := f.client.Read(make([]byte, 1))
-		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
-		require.NoError(t, f.client.SetReadDeadline(time.Now().Add(time.Minute)))
-		socket.Write([]byte("b"))
-		requireInput("ab")
-		socket.Queue([]byte("c"))
-		socket.Flush()
-		requireInput("c")
-	})
 }

@@ -18,10 +18,9 @@ type Handler interface {
 	HandleClose(cause error)
 }
 
-// driver moves a socket's bytes. Only queue, flush, getUnsentSize and hasUnreadInput are concurrent.
+// driver moves a socket's bytes. Only write, getUnsentSize and hasUnreadInput are concurrent.
 type driver interface {
-	queue(data []byte)
-	flush()
+	write(data []byte)
 	getUnsentSize() int
 	hasUnreadInput() bool
 	// updateInterest applies Socket.acceptsInput, and may deliver input.
@@ -35,8 +34,6 @@ type Socket struct {
 	driver driver
 
 	isNotified, hasReceived atomic.Bool
-	// awaitsFlush is set from a Queue until the next Flush.
-	awaitsFlush atomic.Bool
 
 	// mutex guards handler and closeCause.
 	mutex      sync.Mutex
@@ -70,23 +67,7 @@ func (s *Socket) Start(handler Handler) {
 
 // Write sends a copy of data without blocking. Concurrent calls do not interleave.
 // The caller bounds GetUnsentSize.
-func (s *Socket) Write(data []byte) {
-	s.driver.queue(data)
-	s.driver.flush()
-}
-
-// Queue is Write, except that data may wait for the next Write or Flush, with which it then shares a packet.
-func (s *Socket) Queue(data []byte) {
-	s.driver.queue(data)
-	s.awaitsFlush.Store(true)
-}
-
-// Flush sends the data of earlier calls of Queue.
-func (s *Socket) Flush() {
-	if s.awaitsFlush.Load() && s.awaitsFlush.Swap(false) {
-		s.driver.flush()
-	}
-}
+func (s *Socket) Write(data []byte) { s.driver.write(data) }
 
 // GetUnsentSize returns the written bytes that the operating system has not taken.
 func (s *Socket) GetUnsentSize() int { return s.driver.getUnsentSize() }

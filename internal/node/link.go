@@ -39,13 +39,13 @@ func (l *link) SendMessage(message *wire.Message) {
 		l.frame, l.worker.unsent = append(l.frame, make([]byte, transport.FrameHeaderSize)...), append(l.worker.unsent, l)
 	}
 	if l.frame = wire.AppendMessage(l.frame, message); len(l.frame) > maxUnsentBytes {
-		l.flushMessages((*transport.Peer).SendFrame)
+		l.flushMessages()
 	}
 }
 
-func (l *link) flushMessages(send func(*transport.Peer, []byte)) {
+func (l *link) flushMessages() {
 	if len(l.frame) > 0 {
-		send(l.Peer, l.frame)
+		l.SendFrame(l.frame)
 	}
 	if l.frame = l.frame[:0]; cap(l.frame) > 4*maxUnsentBytes {
 		l.frame = nil

@@ -67,8 +67,6 @@ type store struct {
 	stopClientLoops []func()
 	// replacing holds the IDs of the shards whose state is being replaced.
 	replacing sync.Map
-	// roundWorkerMask has a bit for each worker that has yet to send in the current round: see workerRound.
-	roundWorkerMask atomic.Uint64
 	// scanCount counts the admitted scans that have no reply yet.
 	scanCount atomic.Int32
 
@@ -184,7 +182,11 @@ func (s *store) openFiles() (err error) {
 		s.health.ObserveSync(duration)
 		s.congestion.ObserveSync(duration)
 	}
-	logOptions.OnDurable = s.signalDurable
+	logOptions.OnDurable = func() {
+		for _, w := range s.workers {
+			w.signalDurable()
+		}
+	}
 	if s.log, err = logstore.Open(logOptions); err != nil {
 		return fmt.Errorf("open log: %w", err)
 	}

@@ -116,7 +116,6 @@ type worker struct {
 	reclaimer      reclaimer
 	loader         loader
 	streams        *consensus.StreamSet
-	round          workerRound
 
 	// now is the monotonic time at the start of the cycle, in milliseconds.
 	now       int64
@@ -125,7 +124,7 @@ type worker struct {
 	majorityAt int64
 	// clockReadings is constant within a cycle, so that cluster time cannot become unknown between a replica's check and its use.
 	clockReadings *clock.Readings
-	// sealTimeout is the time from the start of the cycle until a batch of a stream or of calls, a sync, or a queued frame is due.
+	// sealTimeout is the time from the start of the cycle until a batch of a stream, or of calls, is due.
 	sealTimeout time.Duration
 	// cycleTime is the start of the cycle, since that of the worker.
 	cycleTime time.Duration
@@ -152,6 +151,12 @@ func newWorker(s *store, index int) *worker {
 }
 
 func (w *worker) signal() { w.loop.Wake() }
+
+func (w *worker) signalDurable() {
+	if w.awaitsLog.Load() {
+		w.signal()
+	}
+}
 
 // post runs action on the worker's goroutine, unless the store stops first.
 func (w *worker) post(action func()) {
@@ -214,7 +219,6 @@ func (w *worker) run() {
 		busyTime := w.loop.GetBusyTime()
 		w.cycleTime, w.busyTime, w.inputDelay = now, busyTime, busyTime-w.busyTime
 		w.streams.SetTime(now)
-		w.joinRound()
 		w.handleInput(input)
 		if now >= tickTime {
 			if isIdle, tickTime = !w.handleTick(), now+consensus.TickInterval; isIdle {
@@ -395,10 +399,13 @@ func (w *worker) produceOutput() {
 
 	w.startLoad()
 	w.sealTimeout = w.streams.SealBatches()
-	w.flushLinks()
+	for _, destination := range w.unsent {
+		destination.flushMessages()
+	}
+	w.unsent = w.unsent[:0]
 	if w.streams.CanDelaySubmission(len(w.held) - w.submittedCount) {
 		// Earlier submissions may wait for this loop to start their write.
-		w.submitToLog(&logstore.Batch{})
+		w.store.log.SubmitAsync(&logstore.Batch{}, w.loop)
 	} else {
 		w.submitBatch()
 	}
@@ -413,7 +420,7 @@ func (w *worker) produceOutput() {
 // submitBatch hands the appends to the log, and returns a ticket that covers them.
 func (w *worker) submitBatch() uint64 {
 	w.awaitsLog.Store(len(w.held) > 0 || !w.batch.IsEmpty())
-	ticket := w.submitToLog(&w.batch)
+	ticket := w.store.log.SubmitAsync(&w.batch, w.loop)
 	w.streams.RecordSubmission()
 	for ; w.submittedCount < len(w.held); w.submittedCount++ {
 		w.held[w.submittedCount].ticket = ticket
@@ -421,12 +428,6 @@ func (w *worker) submitBatch() uint64 {
 	if len(w.held) > 0 && w.held[0].ticket <= w.store.log.GetDurableTicket() {
 		w.signal()
 	}
-	return ticket
-}
-
-func (w *worker) submitToLog(batch *logstore.Batch) (ticket uint64) {
-	ticket, timeout := w.store.log.SubmitAsync(batch, w.loop, w.round.interval)
-	w.sealTimeout = min(w.sealTimeout, timeout)
 	return ticket
 }
 

@@ -180,9 +180,9 @@ func (c *connection) HandleNotification() {}
 // HandleClose implements eventloop.Handler.
 func (c *connection) HandleClose(cause error) { c.closed <- cause }
 
-// sendFrame fills the header of a frame and passes it to write. It counts, logs and drops the frame if the peer
+// sendFrame fills the header of a frame and sends it. It counts, logs and drops the frame if the peer
 // has not read earlier ones. Raft sends its messages again.
-func (c *connection) sendFrame(frame []byte, write func([]byte)) {
+func (c *connection) sendFrame(frame []byte) {
 	t := c.peer.transport
 	if unsentSize := c.socket.GetUnsentSize(); unsentSize+len(frame) > maxQueueBytes {
 		t.recordDroppedFrame(c.peer.nodeID, len(frame), unsentSize)
@@ -195,7 +195,7 @@ func (c *connection) sendFrame(frame []byte, write func([]byte)) {
 	}
 	sealFrame(frame, frameHeader{flags: flags, time: frameTime, logOffset: t.getAnnouncedOffset(frame[FrameHeaderSize:])})
 	c.writerCount.Add(1)
-	write(frame)
+	c.socket.Write(frame)
 	c.writerCount.Add(-1)
 	t.sentFrameCount.Add(1)
 	t.sentByteCount.Add(uint64(len(frame)))
@@ -204,6 +204,6 @@ func (c *connection) sendFrame(frame []byte, write func([]byte)) {
 // sendHeartbeat does not wait behind the copy of a large frame, which would delay the heartbeats of other peers.
 func (c *connection) sendHeartbeat() {
 	if c.writerCount.Load() == 0 {
-		c.sendFrame(make([]byte, FrameHeaderSize), c.socket.Write)
+		c.sendFrame(make([]byte, FrameHeaderSize))
 	}
 }

@@ -45,23 +45,7 @@ func (p *Peer) GetNodeID() uint32 { return p.nodeID }
 // which it overwrites. It does not keep frame. Delivery is not guaranteed.
 func (p *Peer) SendFrame(frame []byte) {
 	if c := p.connection.Load(); c != nil {
-		c.sendFrame(frame, c.socket.Write)
-	}
-}
-
-// QueueFrame is SendFrame, except that the frame may wait for the next SendFrame or Transport.FlushFrames.
-func (p *Peer) QueueFrame(frame []byte) {
-	if c := p.connection.Load(); c != nil {
-		c.sendFrame(frame, c.socket.Queue)
-	}
-}
-
-// FlushFrames sends the frames of earlier calls of QueueFrame.
-func (t *Transport) FlushFrames() {
-	for _, peer := range t.ListPeers() {
-		if c := peer.connection.Load(); c != nil {
-			c.socket.Flush()
-		}
+		c.sendFrame(frame)
 	}
 }
 

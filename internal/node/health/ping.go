@@ -1,7 +1,6 @@
 package health
 
 import (
-	"cmp"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -21,17 +20,9 @@ const (
 
 type pingedPeer struct {
 	roundTrip movingMean
-	// minRoundTrip is 0, or the shortest recent round trip: see addRoundTrip.
-	minRoundTrip time.Duration
-	report       latencyReport
+	report    latencyReport
 	// contactTime is that of the latest ping or pong, and reportTime that of the latest ping.
 	contactTime, reportTime time.Time
-}
-
-// addRoundTrip lets minRoundTrip rise by a sixteenth per pong, so that it forgets a former route within seconds.
-func (p *pingedPeer) addRoundTrip(roundTrip time.Duration) {
-	p.roundTrip.addDuration(roundTrip)
-	p.minRoundTrip = min(cmp.Or(p.minRoundTrip*17/16, roundTrip), max(roundTrip, time.Microsecond))
 }
 
 // pinger measures the round trips to a node's peers, and exchanges latency reports with them.
@@ -102,7 +93,7 @@ func (p *pinger) handleFrame(source *transport.Peer, messages []byte) {
 	}
 	peer.contactTime = now
 	if elapsed := now.Sub(p.startTime); m.Kind == wire.KindPong && m.Index <= uint64(elapsed) {
-		peer.addRoundTrip(elapsed - time.Duration(m.Index))
+		peer.roundTrip.addDuration(elapsed - time.Duration(m.Index))
 	} else if report, err := decodeReport(m.Context); err == nil {
 		peer.report, peer.reportTime = report, now
 	}
@@ -125,17 +116,6 @@ func (p *pinger) finishSample() (roundTrip time.Duration, reports []latencyRepor
 	// The slowest quarter of the links does not count, so that a slow node does not raise its peers' values.
 	slices.Sort(roundTrips)
 	return computeMean(roundTrips[:len(roundTrips)*3/4]), reports
-}
-
-// estimateNetworkRoundTrip omits the waits for busy loops and cores. It returns the median over the peers, or 0 without any.
-func (p *pinger) estimateNetworkRoundTrip() time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	var roundTrips []time.Duration
-	for _, peer := range p.peers {
-		roundTrips = append(roundTrips, peer.minRoundTrip)
-	}
-	return findMedian(roundTrips)
 }
 
 // estimatePeerStall returns the median of the peers' longest recent syncs, or 0 without reports. A peer may have

@@ -36,8 +36,6 @@ type sampler struct {
 	isReadingTables                 atomic.Bool
 	// cpuUtilizationBits is the float64 of Monitor.GetCPUUtilization.
 	cpuUtilizationBits atomic.Uint64
-	// roundInterval is the time.Duration of Monitor.GetRoundInterval.
-	roundInterval atomic.Int64
 	// stallTime is the time.Duration of the syncs above minStall that have ended in this sample.
 	stallTime atomic.Int64
 	// slowReason is nil unless the node is slow.
@@ -170,7 +168,6 @@ func (s *sampler) compareLatencies() (report latencyReport, peerReports []latenc
 		report.means[kind] = s.latencies[kind].finishSample()
 	}
 	report.means[roundTripLatency], peerReports = s.pinger.finishSample()
-	s.publishRoundInterval()
 	isThrottled, mayStarve := false, false
 	load := ownLoad{coreUtilization: s.sample.coreUtilization, sendRate: s.sample.sendRate, hasBacklog: s.saturation.backlogTime > 0 || s.sample.hasBacklog()}
 	for _, w := range s.Workers {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"syscall"
 	"time"
 
@@ -23,21 +22,15 @@ type AsyncWriter interface {
 }
 
 // SubmitAsync is Submit for the goroutine of a loop, which must call it in every cycle,
-// also with an empty batch. It starts the next frame if none is being written, and the last one
-// started at least minInterval ago. The loop must call it again within timeout.
-func (s *Store) SubmitAsync(batch *Batch, loop AsyncWriter, minInterval time.Duration) (ticket uint64, timeout time.Duration) {
+// also with an empty batch. It starts the next frame if none is being written.
+func (s *Store) SubmitAsync(batch *Batch, loop AsyncWriter) (ticket uint64) {
 	q, w := &s.queue, s.writer
 	q.mutex.Lock()
 	if !batch.IsEmpty() {
 		q.addBatch(batch, loop)
 	}
-	ticket, timeout = q.lastTicket, math.MaxInt64
+	ticket = q.lastTicket
 	isTaken := !q.isWriting && !q.pending.IsEmpty()
-	if isTaken && minInterval > 0 {
-		if delay := minInterval - time.Since(q.takeTime); delay > 0 {
-			isTaken, timeout = false, delay
-		}
-	}
 	if isTaken {
 		q.takePending(&w.batch)
 	}
@@ -45,7 +38,7 @@ func (s *Store) SubmitAsync(batch *Batch, loop AsyncWriter, minInterval time.Dur
 	if isTaken {
 		w.startFrame(loop)
 	}
-	return ticket, timeout
+	return ticket
 }
 
 // startFrame leaves whatever may block, such as a rollover, to the writer goroutine.

@@ -104,15 +104,14 @@ func getEntryData(shard uint32, index uint64) []byte {
 func (f *asyncFixture) submitEntry(shard uint32, index uint64) (ticket uint64) {
 	var batch Batch
 	batch.Append(shard, HardState{Term: 1}, newEntries(index, getEntryData(shard, index)))
-	ticket, _ = f.store.SubmitAsync(&batch, f.loops[shard], 0)
-	return ticket
+	return f.store.SubmitAsync(&batch, f.loops[shard])
 }
 
 // pollUntilDurable runs a loop as a worker does. Its timeout is so long that a lost wakeup fails the test.
 func (f *asyncFixture) pollUntilDurable(shard uint32, ticket uint64) error {
 	ctx, cancel := context.WithTimeout(f.t.Context(), time.Minute)
 	defer cancel()
-	for loop := f.loops[shard]; f.store.GetDurableTicket() < ticket; f.store.SubmitAsync(&Batch{}, loop, 0) {
+	for loop := f.loops[shard]; f.store.GetDurableTicket() < ticket; f.store.SubmitAsync(&Batch{}, loop) {
 		if loop.Poll(time.Minute); ctx.Err() != nil || f.store.getFailure() != nil {
 			return errors.Join(ctx.Err(), f.store.getFailure())
 		}
@@ -206,7 +205,7 @@ func TestClose_KeepsDurableEntriesWhileALoopSubmits(t *testing.T) {
 				ticket = f.submitEntry(0, lastIndex)
 				indexes[ticket] = lastIndex
 			}
-			f.store.SubmitAsync(&Batch{}, f.loops[0], 0)
+			f.store.SubmitAsync(&Batch{}, f.loops[0])
 		}
 		require.NoError(t, <-closed)
 		require.True(t, f.loops[0].CanWrite(), "a write has outlived its file")

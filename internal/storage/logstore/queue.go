@@ -27,10 +27,8 @@ type queue struct {
 	isWriting bool
 	// The times of the first submission in pending, and in what the writer took, or of the last sync since.
 	pendingSince, writingSince time.Time
-	// takeTime is that of the latest takePending.
-	takeTime     time.Time
-	nodeState    []byte
-	hasNodeState bool
+	nodeState                  []byte
+	hasNodeState               bool
 	// progress is closed when durableTicket grows. It is nil without waiters.
 	progress chan struct{}
 	// writerSpaceError is set while the writer waits for disk space.
@@ -150,7 +148,7 @@ func (q *queue) takeForGoroutine(batch *Batch, isDue, isEnding bool) (isTaken, i
 // takePending exchanges the empty batch for the pending one, or else the node state. It requires q.mutex.
 func (q *queue) takePending(batch *Batch) {
 	*batch, q.pending, q.isWriting = q.pending, *batch, true
-	q.writingSince, q.pendingSince, q.takeTime = q.pendingSince, time.Time{}, time.Now()
+	q.writingSince, q.pendingSince = q.pendingSince, time.Time{}
 	if q.hasNodeState && batch.IsEmpty() {
 		batch.addNodeState(q.nodeState)
 		q.hasNodeState = false

@@ -216,7 +216,7 @@ func (i *injection) injectFrameFaults() {
 func (i *injection) raiseLatency() {
 	i.fabric.SetLatency(time.Millisecond, pickOne(i.random, 20*time.Millisecond, 300*time.Millisecond))
 	time.Sleep(i.duration)
-	i.fabric.SetLatency(i.options.minLatency, i.options.maxLatency)
+	i.fabric.SetLatency(simnet.DefaultMinLatency, simnet.DefaultMaxLatency)
 }
 
 func (i *injection) resetConnections() {

@@ -133,15 +133,11 @@ func (s *simulation) rollBackDisk(machine *simNode, backup *simdisk.Disk) {
 
 func runSeed(t *testing.T, seed uint64) result {
 	random := rand.New(rand.NewPCG(seed, 0))
-	return runRandomFaults(t, drawOptions(seed, random), random)
-}
-
-func runRandomFaults(t *testing.T, options options, random *rand.Rand) result {
 	var transferCount int
-	outcome := runSimulation(t, options, func(s *simulation) {
+	outcome := runSimulation(t, drawOptions(seed, random), func(s *simulation) {
 		defer s.startLoadSchedule()()
 		load := s.startTransactions(4, 3, 8*s.options.workload.MeanInterval)
-		if options.seed%2 == 0 {
+		if seed%2 == 0 {
 			s.injectStepFaults(10)
 		}
 		s.runFaultSchedule(random)

@@ -70,7 +70,6 @@ type options struct {
 	replacementDelay, scrubInterval     time.Duration
 	purgeInterval                       time.Duration
 	maxLogLatency, maxTableLatency      time.Duration
-	minLatency, maxLatency              time.Duration // of the network, one way
 	loadedTime                          time.Duration
 	keepsMarkers, checksLogBudgets      bool
 	engineTuning                        engine.Tuning
@@ -89,7 +88,6 @@ func newOptions() options {
 		segmentSize: 64 << 10, replayBudget: 512 << 10, retentionBudget: 1 << 20,
 		replacementDelay: time.Hour, scrubInterval: time.Hour,
 		maxLogLatency: 2 * time.Millisecond, maxTableLatency: time.Millisecond,
-		minLatency: simnet.DefaultMinLatency, maxLatency: simnet.DefaultMaxLatency,
 		workload: history.Config{GroupCount: 3, MeanInterval: 60 * time.Millisecond},
 	}
 }
@@ -231,7 +229,6 @@ func formatReplayCommand(testName string, seed uint64) string {
 func (s *simulation) setUp(t *testing.T) func() {
 	ctx, cancel := context.WithCancel(context.Background())
 	s.t, s.ctx, s.fabric, s.log.startTime = t, ctx, simnet.New(s.options.seed), time.Now()
-	s.fabric.SetLatency(s.options.minLatency, s.options.maxLatency)
 	s.logEvent("options: %+v", s.options)
 	s.adminDialer, s.monitor = rpc.Dialer{Network: s.fabric.Start("admin")}, newMonitor(s)
 	for index := range s.options.nodeCount {
