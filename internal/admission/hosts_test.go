@@ -366,3 +366,36 @@ func TestController_BoundsTheLatencyOfAMildOverload(t *testing.T) {
 		require.Less(t, latencies[len(latencies)*99/100], 72*time.Millisecond, "%d%% load", loadPercent)
 	}
 }
+
+// Behind a slow participant, each shard has its results in one batch per 600 ms, and so counts as stalled for most of the time.
+// See journal/slow-shards-count-as-stalled.md.
+func TestExpectedFailure_SlowShardsGetNoCreditsBeforeTheirRequestsTimeOut(t *testing.T) {
+	const shardCount, arrivalsPerMs, timeout = 30, 5, 2 * time.Second
+	var controller Controller
+	var admittedAt [shardCount][]time.Duration
+	client, timeoutCount := new(Client), 0
+	for ms := 0; ms < 25_000 && !controller.HasCredits(); ms++ {
+		now := time.Hour + time.Duration(ms)*time.Millisecond
+		for shard, queue := range admittedAt {
+			request := Request{Client: client, Shard: uint32(shard), Timeout: timeout}
+			if shard/arrivalsPerMs == ms%(shardCount/arrivalsPerMs) && controller.AdmitRequest(request, now) {
+				queue = append(queue, now)
+			}
+			servedCount := 0
+			if ms < 15_000 {
+				servedCount = len(queue)
+			} else if ms%600 == 20*shard {
+				servedCount = 20
+			}
+			for ; len(queue) > 0 && (servedCount > 0 || now-queue[0] > timeout); queue, servedCount = queue[1:], servedCount-1 {
+				result := ResultServed
+				if servedCount <= 0 {
+					result, timeoutCount = ResultRedirected, timeoutCount+1
+				}
+				controller.FinishRequest(request, result, queue[0], now)
+			}
+			admittedAt[shard] = queue
+		}
+	}
+	require.Positive(t, timeoutCount, "expected timeouts while the issue exists; if credits now precede them, require 0")
+}

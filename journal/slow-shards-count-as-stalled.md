@@ -1,0 +1,25 @@
+---
+kind: bug
+area: overload
+status: open
+---
+# An overload of transactions can time out before credits begin
+
+**Found by** an independent check by a model. Five nodes on two cores of a busy host got 50,000 writes/s of `transfer-hot` from 60 clients for 12 s, with a timeout of 2 s. The controller spread the leaders meanwhile.
+
+| Nodes | Go client | Unknown outcomes in each run |
+|---|---|---|
+| `992f56b7` | The same | 0 and 289 |
+| `1cc5c160` | The same | 2,937 |
+| With [one rule](one-admission-rule.md) | The same | 204, 2,065, 6,032, 7,738 and 60,402 |
+| With one rule | `992f56b7` | 0, 0 and 42,357 |
+
+**Causes,** from traces of the two worst runs:
+
+- Behind a slow participant, a shard has its results in batches over 200 ms apart, and counts as stalled. One home counted 902 of its 6,302 waiting writes, and gave no credits while they timed out.
+  `TestExpectedFailure_SlowShardsGetNoCreditsBeforeTheirRequestsTimeOut` has 30,111 timeouts in 10 s.
+- A worker's cycle takes all its input, and grew to over 1 s. The samples without a result merge into one stall, so the five rises took 2 s, and the backlog reached 20,000 writes.
+
+**Tried.** A shard counted as stalled only after 200 ms plus its latest latency. That removed the model's timeouts. Real nodes had 9,822, 12,806 and 24,543, each more than the run without it that followed, so it was not kept.
+
+**Not tried.** A bound on the tasks of one cycle, and counting the samples of a busy worker without results.
