@@ -40,7 +40,8 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | docs | [A manual by task, with checked links and commands](manual-structure.md) | current |
 | fleet | [Leaders with 222 million keys per node](cold-leaders.md) | current |
 | fleet | [Control plane: polling cost and scale](control-plane-scale.md) | current |
-| fleet | [Leader placement](leader-placement.md) | current |
+| fleet | [Leader placement](leader-placement.md) | superseded by [leaders-by-capacity](leaders-by-capacity.md) |
+| fleet | [Leaders are divided by measured capacity, and no arrangement is tried](leaders-by-capacity.md) | current |
 | fleet | [Moves that raise the quorum, depend on one zone, or never end](moves.md) | current |
 | fleet | [Placement: copysets by wrap-around, rebalancing by affinity](placement.md) | current |
 | fleet | [Leaders move in small steps, to nodes that can take them](quiet-leaders.md) | current |
@@ -65,6 +66,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | node | [The division of `node`](node-packages.md) | current |
 | overload | [Credits instead of an admission ratio](credits.md) | current |
 | overload | [One admission controller per node, and a ratio for its clients](node-admission.md) | current |
+| overload | [One rule for overload](one-admission-rule.md) | current |
 | overload | [Overload: a bound on the delay, deadlines and fair shares](overload-delay.md) | current |
 | overload | [Goodput and latency under overload, after the first controller](overload-goodput.md) | current |
 | overload | [Overload: bounding the queue by its own speed](overload.md) | current |
@@ -77,6 +79,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | performance | [Large values](large-values.md) | current |
 | performance | [The load generator](load-generator.md) | current |
 | performance | [Driving the peers](peer-benchmarks.md) | current |
+| performance | [Rounds of syncs and packets were built, and removed](rounds.md) | current |
 | performance | [Event loops waited for the Go scheduler, not for the network](runnable-loops.md) | current |
 | performance | [The services workload](services-workload.md) | current |
 | performance | [A disk that is slow for all nodes moves no leader](slow-shared-disk.md) | current |
@@ -92,6 +95,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | shard | [Named lookups, task classes, calls between shards, and one replayer](shard-seams.md) | current |
 | space | [Reclaiming expired records](expiry.md) | current |
 | space | [Full disks](full-disks.md) | current |
+| storage | [The cost of a bulk load per key](bulk-load-cost.md) | current |
 | storage | [Ingestion against conventional batches, and level sizing](engine-compaction.md) | current |
 | storage | [The cost of a lookup](engine-lookups.md) | current |
 | storage | [Running Pebble without a WAL, and without letting it end the process](engine-pebble.md) | current |
@@ -116,6 +120,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | time | [Time under wrong clocks](time.md) | current |
 | time | [Every TTL starts at the latest clock](ttl-starts-at-latest-clock.md) | current |
 | transactions | [Steps travel in batches between workers, and a hot shard gets a leader of its own](direct-calls.md) | current |
+| transactions | [One batch of calls per pair of nodes, paced by the CPU of both](paced-batches.md) | current |
 | transactions | [A transaction waits for its busy key before it holds another](reservations-of-busy-keys.md) | current |
 | transactions | [The home commits last, and only increments without a result share a counter](transactions-across-shards.md) | current |
 | upgrade | [Format version 6 ends the rolling upgrade from `9b471f3`](format-version-6.md) | current |
@@ -135,6 +140,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | performance | [What the seams, the fixes and the admission controller cost](cost-of-the-seams.md) | current |
 | performance | [Data beyond memory](data-size.md) | current |
 | performance | [Double logging on real clusters](double-logging.md) | current |
+| performance | [The fleet at its limits](fleet-at-its-limits.md) | current |
 | performance | [The cost of unary gRPC and HTTP](interfaces.md) | current |
 | performance | [2,000 clients](many-clients.md) | current |
 | performance | [`services` on one host is bound by memory latency](memory-latency.md) | current |
@@ -190,9 +196,11 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | backup | [A restore or an export did not do what it was told](restore-follows-its-arguments.md) | current |
 | backup | [Two restores of a backup with a future date reused versions](restore-of-a-future-backup.md) | current |
 | client | [A chunked PUT in HTTP/1.0 stored an empty value](chunked-http10-put.md) | current |
+| client | [A client's failure detection kept its own network saturated](client-congestion-collapse.md) | current |
 | client | [Reused versions](reused-versions.md) | current |
 | client | [Requests that did not route around one fault](routing-around-one-link.md) | current |
 | client | [The Go client kept a draining stream that had become silent](silent-draining-stream.md) | current |
+| client | [After a partition, writes waited for TCP's retransmission](stalled-connection-after-partition.md) | current |
 | client | [The transfer example created and stranded money](transfer-example.md) | current |
 | clients | [The libraries' timeouts and limits failed under faults](libraries-disagree-on-timeouts.md) | current |
 | clients | [Libraries dropped arguments, and kept the caller's buffer](libraries-drop-arguments.md) | current |
@@ -203,6 +211,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | commands | [Input that was silently misread](misread-input.md) | current |
 | commands | [A URL was taken for a local path](paths-are-local.md) | current |
 | commands | [A repeated flag replaced the first](repeated-flags.md) | current |
+| consensus | [A returning follower catches up with two system calls per entry](catch-up-in-file-order.md) | current |
 | consensus | [A comparison left a live majority without a leader](comparison-waits.md) | current |
 | consensus | [A restarted voter does not rejoin while its link to the leader is cut](cut-link-blocks-rejoin.md) | superseded by [quiet-leaders](quiet-leaders.md) |
 | consensus | [A crash during a start discarded the marker](interrupted-start-marker.md) | current |
@@ -210,7 +219,9 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | consensus | [A cluster of one node waits for a node that has never voted](only-voter-waits-for-added-node.md) | superseded by [at-least-three-replicas](at-least-three-replicas.md) |
 | consensus | [A marker that was counted in an outdated membership](outdated-marker.md) | current |
 | consensus | [The rejection of an old pre-vote delayed a failover](outdated-pre-vote.md) | current |
+| consensus | [A slow follower overflows its connection's queue, and its waiting snapshots count as failures](slow-follower-queue.md) | current |
 | consensus | [A large message never finished on a slow link](slow-links.md) | current |
+| consensus | [A peer that keeps reconnecting blocks the activation of all replicas](slow-peer-blocks-activation.md) | current |
 | consensus | [A snapshot overwrites a diverged replica](snapshot-divergence.md) | current |
 | consensus | [A snapshot waited for a peer that was known to be down](snapshot-silent-peer.md) | current |
 | consensus | [A leader that could not serve kept its shards, and looked healthy](unfit-nodes.md) | current |
@@ -247,7 +258,9 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | fleet | [With three replicas, one cut link blocked a rebuild](cut-link-blocks-rebuild.md) | current |
 | fleet | [A drain skipped the limit of replicas per node](drain-replica-limit.md) | current |
 | fleet | [`node drain` and `node add` succeeded without their effect](fleet-commands-succeed-early.md) | current |
+| fleet | [Other processes moved the leaders of an idle cluster](idle-leader-moves.md) | current |
 | fleet | [An interrupted init](interrupted-init.md) | current |
+| fleet | [A slow node kept the leaders that it had just gained for a minute](recently-moved-leaders.md) | current |
 | fleet | [A node that only a relay reached was never replaced](relayed-node-not-replaced.md) | current |
 | fleet | [A removal left a majority that took no writes](removal-beside-stalled-voters.md) | current |
 | fleet | [`node replace` succeeded although the node was not rebuilt](replace-succeeds-before-rebuild.md) | current |
@@ -285,23 +298,39 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | monitoring | [The status page showed old text as current, and chance as hot shards](misleading-status-page.md) | open |
 | monitoring | [A node that cannot forward stays ready](ready-without-forwarding.md) | current |
 | monitoring | [An older refresh overwrote the engine's statistics](stale-engine-stats.md) | current |
+| overload | [A bulk load drove a slower follower out of the log](bulk-pacing.md) | current |
+| overload | [A busy participant bypassed admission control](busy-participant.md) | current |
+| overload | [Open streams locked out other clients, and administrative messages had no charge](calls-share-by-certificate.md) | current |
+| overload | [A mild overload stayed at the fixed limits without credits](fixed-limit-without-credits.md) | current |
+| overload | [One overloaded copyset made clients shed requests for healthy ones](healthy-copyset-sheds.md) | current |
+| overload | [Large transactions used up the budget for calls](large-calls-fill-the-budget.md) | current |
+| overload | [Holds that expired together slowed all writes](mass-expiry.md) | current |
 | overload | [One client blocked a node for all others](one-client-blocks-node.md) | current |
 | overload | [Session tables and catch-up caches were outside the memory budget](replica-memory.md) | current |
 | overload | [One slow flush stopped every shard of its worker](slow-shard-flush.md) | current |
+| overload | [An overload of transactions can time out before credits begin](slow-shards-count-as-stalled.md) | open |
+| overload | [An overload caused elections](slow-target-of-a-transfer.md) | current |
 | overload | [A slowdown failed requests long before their deadline](slowdown-refusals.md) | current |
 | overload | [Many stalled connections, and a blocked worker](stalled-connections.md) | current |
 | overload | [Connections that read nothing delayed other clients' large reads](stalled-readers.md) | current |
 | overload | [Requests that wait for a failed copyset stalled their connection](stalled-requests-hold-memory.md) | current |
 | overload | [Several stalled shards throttled their worker](stalled-shards.md) | current |
+| overload | [A node that its follower traffic throttled kept its leaders, and starved them](starved-leader.md) | current |
+| overload | [Calls for a throttled shard used up a client's credits](throttled-calls-keep-credits.md) | current |
 | overload | [A throttled shard refused reads of expired records](throttled-expired-reads.md) | current |
 | overload | [A preferred leader never got its shard while all replicas were throttled](throttled-preferred-leader.md) | current |
 | overload | [Certificates with few roles could stall a node, lock out its clients or exhaust its memory](uncharged-and-partial-messages.md) | current |
 | overload | [An overload with gaps in its arrivals was never limited](uneven-overload.md) | current |
 | performance | [`bench` reported wrong answers on a correct, recovered cluster](bench-rejects-delayed-expiry.md) | current |
+| performance | [What idle nodes and waiting clients cost](cost-of-waiting.md) | current |
+| performance | [One client's reads did not saturate a leader](one-client-reads.md) | current |
+| performance | [Other processes made a lightly loaded node work in rounds](rounds-beside-other-processes.md) | current |
 | recovery | [`verify` removed a healthy replica after `recover`](checksum-of-replaced-replica.md) | current |
 | recovery | [A rebuilt node of an earlier release erased the kept stores](earlier-controller-erases-stores.md) | superseded by [one-upgrade-path](one-upgrade-path.md), [smaller-recover](smaller-recover.md) |
 | recovery | [An earlier recovery erased a later one](earlier-recovery-wins.md) | superseded by [smaller-recover](smaller-recover.md) |
+| recovery | [The export of a new history put an import's counter 20 days ahead](export-counter-ahead-of-time.md) | current |
 | recovery | [The controller erased the only copy of acknowledged writes](fenced-writes-erased.md) | superseded by [smaller-recover](smaller-recover.md) |
+| recovery | [The format version fell from 6 to 5 after `trust-disks`](format-version-falls-after-trust.md) | current |
 | recovery | [Nine empty starts of one node blocked `recover`](former-stores-block-recover.md) | current |
 | recovery | [A repeated recovery ignored two kinds of fenced store](ignored-fenced-stores.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [`inspect` called an intact store damaged after a crash during `recover`](inspect-compares-replaced-log.md) | current |
@@ -326,10 +355,14 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | recovery | [A second recovery reused record versions](second-recovery-reuses-versions.md) | current |
 | recovery | [`node set-address` let `recover` split a shard](set-address-lets-recover-split-shard.md) | current |
 | recovery | [`backup --from-survivors` ignored a survivor at a new address](survivor-at-a-new-address.md) | current |
+| recovery | [`trust-disks` began no history on disks of format version 5](trusted-disks-of-format-5.md) | current |
+| recovery | [Trusted nodes advised erasing the intact nodes of other copysets](trusted-nodes-and-other-copysets.md) | current |
 | recovery | [A recovery left an unreachable node unfenced](unnamed-unreachable-node.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [A repeated `recover` was refused after `node add`](unplaced-voters-block-recover.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [The controller erased a lost store that returned unreadable](unreadable-lost-store-erased.md) | current |
+| recovery | [The abandoned disk of a witness condemned a trusted store](witness-returns-with-abandoned-disk.md) | current |
 | recovery | [Writes during a repeated recovery leave a shard short of replicas](writes-split-repeated-recover.md) | superseded by [smaller-recover](smaller-recover.md) |
+| replication | [A follower's answer to an earlier term started a snapshot](answer-to-an-earlier-term.md) | current |
 | replication | [Control traffic that grew with an overload](control-traffic-under-overload.md) | current |
 | replication | [A loop of snapshots, and two seeds without an audit](snapshot-loop-and-missing-audit.md) | current |
 | retries | [A retry that was late by a step back applied again](call-age.md) | current |
@@ -385,10 +418,12 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | storage | [Elections and membership changes exceeded the replay budget](replay-budget-elections.md) | current |
 | storage | [Deletes leaked the metadata of tables](table-statistics-queue.md) | current |
 | storage | [A torn write of a padded value counted as a certain loss](torn-padded-values.md) | current |
+| testing | [A timer without a delay crashed the race detector](expired-timers-crash-race-detector.md) | current |
 | testing | [Three tests were loosened, and two alerts were silent without a target](loosened-tests.md) | open |
 | testing | [The gate failed now and then on unchanged code](mutation-missed-by-a-compaction.md) | current |
 | time | [An aborted start invalidated the clock leads](aborted-start-clock-leads.md) | current |
 | time | [The first append after a step back was lost](append-before-a-rewind.md) | current |
+| time | [A confirmation of `992f56b7` may be right or wrong](confirmations-of-the-previous-release.md) | current |
 | time | [A clock that drifts behind shortened TTLs](drifting-clock-shortens-ttl.md) | superseded by [ttl-starts-at-latest-clock](ttl-starts-at-latest-clock.md) |
 | time | [TTLs ended early](early-expiry.md) | current |
 | time | [The expiry delay grew with each removed voter](expiry-delay-accumulates.md) | current |
