@@ -46,6 +46,8 @@ The new code kept 102 and 106% there, but 73% in a run of 60 s whose onset took 
 
 ## What is not met
 
+[A queue before the begin](hot-queue.md) has since changed the last two points.
+
 - **90% of the capacity, in most rows.** The goodput is what it was, but the capacity is higher, probably because credits no longer limit its closed loop. That has 8,192 requests in flight, at 130 to 600 ms, and so larger batches than at 50 ms.
 - **A p99 of other keys within twice the normal one.** A transfer needs as many cycles of a saturated worker as the busy transactions do, and its median is about two thirds of theirs.
   A target of 5 ms instead of 25 lowered that median from 30 to 14 ms, but the p99 only from 64 to 47 ms, and the goodput from 113 to 84%, in one noisy run each.

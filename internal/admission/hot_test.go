@@ -35,3 +35,14 @@ func TestHotSlot_FollowsTheSlotWithMostWaitingWrites(t *testing.T) {
 		require.Equal(t, step.isHotExpected, isHot && slot == step.slot, "%+v", step)
 	}
 }
+
+// Two busy accounts share the window of all other keys, whose writes clients then shed too.
+func TestExpectedFailure_OneOfTwoEquallyBusySlotsBecomesHot(t *testing.T) {
+	var hot HotSlot
+	var others Controller
+	for index := range uint16(10 * hotSampleCount) {
+		hot.RecordWrite(slices.Values([]uint16{index % 2, 100 + index}), hotSampleLatency, &others)
+	}
+	_, isHot := hot.GetSlot()
+	require.False(t, isHot, "the issue is fixed: make this an ordinary test")
+}

@@ -60,6 +60,7 @@ type Call struct {
 	ClientLoad uint32
 	// IsBatched lets the call wait for up to intakeInterval.
 	IsBatched bool
+	HotState  shard.HotState
 	// Origin is nil, or the loop on whose goroutine Submit runs. The worker is then woken when that loop's cycle ends.
 	Origin *eventloop.Loop
 }
@@ -108,7 +109,7 @@ func (n *Node) Submit(calls []Call) {
 func (s *store) initializeTask(task *shard.Task, call *Call, now int64) {
 	task.Initialize(call.Shard, s.shardCount, call.Request)
 	task.SetAccount(call.Account, call.ReservedSize)
-	task.Shard, task.Class, task.Sink, task.Size = call.Shard, call.Class, call.Sink, taskOverhead
+	task.Shard, task.Class, task.HotState, task.Sink, task.Size = call.Shard, call.Class, call.HotState, call.Sink, taskOverhead
 	task.Context, task.ArrivedAt, task.TimeoutMs, task.ClientLoad = call.Context, now, call.TimeoutMs, call.ClientLoad
 	if timeoutMs := call.Request.Step.GetTimeoutMs(); timeoutMs != 0 {
 		task.TimeoutMs = min(timeoutMs, cmp.Or(task.TimeoutMs, timeoutMs))

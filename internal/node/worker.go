@@ -132,6 +132,7 @@ type worker struct {
 	busyTime, inputDelay time.Duration
 	// hadInput is set if anything happened since the last tick.
 	hadInput bool
+	hotQueue hotQueue
 }
 
 func newWorker(s *store, index int) *worker {
@@ -281,6 +282,7 @@ func (w *worker) runTasks(input *inbox) {
 	for _, job := range input.reads {
 		w.resumeTasks(job)
 	}
+	input.tasks = w.hotQueue.selectTasks(input.tasks, w.now, w.closed, w.Reply)
 	for _, task := range input.tasks {
 		if hosted := w.shards[task.Shard]; hosted != nil {
 			if hosted.SubmitTask(task); !hosted.runnable {
@@ -295,7 +297,7 @@ func (w *worker) runTasks(input *inbox) {
 	if otherBytes := w.startTasks(taskQuotaBytes); len(w.runnable) > 0 {
 		w.startTasks(otherBytes / len(w.runnable))
 	}
-	if len(w.runnable) > 0 {
+	if len(w.runnable) > 0 || w.hotQueue.tasks.GetCount() > 0 {
 		w.hadInput = true
 		w.signal()
 	}

@@ -83,6 +83,7 @@ func (e *exchange) prepareLocalCall(now time.Duration) node.Call {
 	call := node.Call{
 		Shard: e.shard, Class: e.batch.connection.class, Request: e.message, Sink: e, Account: e.account, ReservedSize: e.size,
 		Context: e.batch.ctx, ClientLoad: e.batch.clientLoad, Origin: e.batch.connection.loop,
+		HotState:  e.getHotState(),
 		IsBatched: e.isCounted && !e.isHot && e.batch.server.controllers.shared.HasCredits(),
 	}
 	if deadline := e.getDeadline(); deadline != 0 {

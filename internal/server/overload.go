@@ -11,6 +11,7 @@ import (
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/server/security"
+	"github.com/dorellpay/onelog/internal/shard"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -75,6 +76,17 @@ func (e *exchange) classifyRequest() {
 	slot, hasHotSlot := e.batch.server.controllers.hot.GetSlot()
 	e.isRead, e.payloadSize = request.IsRead(e.message), int32(request.GetPayloadSize(e.message))
 	e.isHot = hasHotSlot && !e.isRead && request.HasSlot(e.message, slot)
+}
+
+func (e *exchange) getHotState() shard.HotState {
+	switch {
+	case !e.isCounted || !e.isHot:
+		return shard.NotHot
+	case e.batch.server.controllers.hot.Controller.HasCredits():
+		return shard.HotWithCredits
+	default:
+		return shard.HotWithoutCredits
+	}
 }
 
 // selectController returns nil for calls between shards, probes and scans. The node has a budget for each of them.

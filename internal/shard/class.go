@@ -34,3 +34,13 @@ func (t *Task) IsAbandoned(now int64) bool { return t.hasCallerLeft(now) && t.ge
 func (t *Task) hasCallerLeft(now int64) bool {
 	return t.TimeoutMs != 0 && now-t.ArrivedAt > int64(t.TimeoutMs) || t.Context != nil && t.Context.Err() != nil
 }
+
+// HotState tells whether a client's write has a key in its node's hot slot, and whether credits limit such writes.
+type HotState uint8
+
+// The values of HotState.
+const (
+	NotHot HotState = iota
+	HotWithoutCredits
+	HotWithCredits
+)

@@ -30,8 +30,9 @@ type Task struct {
 	kv.Task
 	Shard uint32
 	// Class selects the rules by which the task may be refused.
-	Class request.Class
-	Sink  Sink
+	Class    request.Class
+	HotState HotState
+	Sink     Sink
 	// Size is the bytes that the node's admission control counted.
 	Size int
 	// Trace is nil unless the task is sampled for the latency metrics.
