@@ -44,3 +44,8 @@ The check's own case, three replicas and 200 s of downtime, took 7.7 s, but on e
   shared disk, to which the follower writes up to 200 MiB/s, and the two loaders, which leave none of the leader's four CPUs to the garbage collector.
 - The limit is to read each byte once: 2.8 GiB in the last row, which is 11,000 reads of 256 KiB. The leader read about that many bytes, but in 80 times as many calls. Each worker reads the files for itself, each call
   reads the shards' location tables again, and shards that wait for an acknowledgement miss a read.
+
+## The test of the memory budget
+
+`TestCatchUp_OfManyShardsLoadsEntriesWithinTheMemoryBudget` allowed three opened segments per load, but a shared read opens one. With the check of the budget removed, it still passed
+for 2 of 6 seeds (found by an independent check by a model). With two per load it fails for 15 of 15 seeds, and passes for 30 of 30 with the check.

@@ -51,8 +51,8 @@ func TestCatchUp_OfManyShardsLoadsEntriesWithinTheMemoryBudget(t *testing.T) {
 
 		mutex.Lock()
 		defer mutex.Unlock()
-		// A load opens up to three segments, and that of the metadata shard is small.
-		const maxOpenCount = 3 * (maxLoadCount + 1)
+		// A load opens a segment for the shared read and one for the separate read. The load of the metadata shard is small.
+		const maxOpenCount = 2 * (maxLoadCount + 1)
 		require.Greater(s.t, len(loadTimes), maxOpenCount)
 		for index, loadTime := range loadTimes[maxOpenCount:] {
 			require.GreaterOrEqual(s.t, loadTime.Sub(loadTimes[index]), delay, "file %d", index)
