@@ -107,7 +107,8 @@ func (c *Client) Do(ctx context.Context, message *onelogv1.Request) *onelogv1.Re
 // Submit is the asynchronous form of Do. It never blocks, and neither keeps nor
 // modifies message, which the caller may reuse at once.
 //
-// done is called exactly once and must not block. It may call Submit. It runs
+// done is called exactly once and must not block. The callbacks of several requests
+// run concurrently and in any order, even for one key. done may call Submit. It runs
 // before Submit returns if the request is invalid, ctx has ended or the client
 // is at Config.MaxOutstandingBytes. The deadline of ctx is noticed within 20 ms, or
 // about 400 ms behind many older requests of the same shard. A cancellation can also

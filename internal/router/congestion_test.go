@@ -38,6 +38,8 @@ type tunnel struct {
 	mutex sync.Mutex
 	// freeAt is when the queue will be empty. Until lossEnd, each packet is lost.
 	freeAt, lossEnd time.Time
+	// maxQueueDelay is 0, or the length of the queue from which packets are dropped.
+	maxQueueDelay time.Duration
 	// cutNodeID is 0, or a node that receives nothing.
 	cutNodeID atomic.Uint32
 }
@@ -53,15 +55,25 @@ func (n *tunnel) passPackets(count int) time.Time {
 	return n.freeAt
 }
 
+// addOtherTraffic uses share of the tunnel's capacity for duration.
+func (n *tunnel) addOtherTraffic(share float64, duration time.Duration) {
+	for endTime := time.Now().Add(duration); time.Now().Before(endTime); time.Sleep(time.Duration(float64(packetDuration) / share)) {
+		n.passPackets(1)
+	}
+}
+
 // waitForRetransmission follows TCP's backoff while packets are lost.
-func (n *tunnel) waitForRetransmission() {
+// It reports whether a full queue has dropped one, after which TCP sends all waiting bytes in one packet.
+func (n *tunnel) waitForRetransmission() (wasDropped bool) {
 	for timeout := 200 * time.Millisecond; ; timeout *= 2 {
 		n.mutex.Lock()
-		isLost := time.Now().Before(n.lossEnd)
+		isFull := n.maxQueueDelay > 0 && time.Until(n.freeAt) > n.maxQueueDelay
+		isLost := isFull || time.Now().Before(n.lossEnd)
 		n.mutex.Unlock()
 		if !isLost {
-			return
+			return wasDropped
 		}
+		wasDropped = wasDropped || isFull
 		time.Sleep(timeout)
 	}
 }
@@ -78,8 +90,11 @@ func (n *tunnel) startDirection(ctx context.Context) (send func(deliver func()))
 		for ctx.Err() == nil {
 			select {
 			case deliver := <-unsent:
-				n.waitForRetransmission()
-				queued <- packet{deliver, n.passPackets(1)}
+				wasDropped := n.waitForRetransmission()
+				arrivalTime := n.passPackets(1)
+				for queued <- (packet{deliver, arrivalTime}); wasDropped && len(unsent) > 0; {
+					queued <- packet{<-unsent, arrivalTime}
+				}
 			case <-ctx.Done():
 			}
 		}
@@ -211,6 +226,7 @@ func (l *tunnelLoad) sumStats() (sum Stats) {
 	for _, r := range l.routers {
 		stats := r.GetStats()
 		sum.PingCount, sum.RetryCount = sum.PingCount+stats.PingCount, sum.RetryCount+stats.RetryCount
+		sum.BatchCount, sum.ProbeCount = sum.BatchCount+stats.BatchCount, sum.ProbeCount+stats.ProbeCount
 		sum.ConnectionCount += stats.ConnectionCount - tunnelNodeCount
 	}
 	return sum
@@ -240,6 +256,37 @@ func TestSubmit_DrainsAfterAStallOfASharedLink(t *testing.T) {
 	}
 }
 
+func TestSubmit_BoundsPacketsWhenASharedQueueDropsThem(t *testing.T) {
+	for name, otherShare := range map[string]float64{"95% utilization": 0.12, "133% utilization": 0.5} {
+		t.Run(name, func(t *testing.T) {
+			runTunnelTest(t, func(t *testing.T, load *tunnelLoad) {
+				load.sendCalls(t, time.Second)()
+				load.mutex.Lock()
+				load.maxQueueDelay = 25 * time.Millisecond
+				load.mutex.Unlock()
+				go func() {
+					load.addOtherTraffic(0.8, 5*time.Second)
+					load.addOtherTraffic(otherShare, 20*time.Second)
+				}()
+				load.sendCalls(t, 15*time.Second)
+				before := load.sumStats()
+				const measuredDuration = 10 * time.Second
+				load.sendCalls(t, measuredDuration)
+				after, callCount := load.sumStats(), float64(measuredDuration/callInterval)
+				packetCount := after.BatchCount - before.BatchCount + after.PingCount - before.PingCount + handshakePacketCount*(after.ConnectionCount-before.ConnectionCount)
+				t.Logf("%s: %d packets and %d repeats for %.0f calls", name, packetCount, after.RetryCount-before.RetryCount, callCount)
+				require.Less(t, float64(packetCount), 1.25*callCount)
+				require.Less(t, float64(after.RetryCount-before.RetryCount), callCount/4)
+
+				load.sendCalls(t, 15*time.Second)()
+				for _, r := range load.routers {
+					require.Equal(t, pingDelay, r.path.extendDelay(pingDelay, r.getNow()))
+				}
+			})
+		})
+	}
+}
+
 func TestSubmit_RelaysPastOneCutLinkOfManyWithin850ms(t *testing.T) {
 	runTunnelTest(t, func(t *testing.T, load *tunnelLoad) {
 		load.passPackets(int(time.Second / packetDuration))
@@ -247,4 +294,23 @@ func TestSubmit_RelaysPastOneCutLinkOfManyWithin850ms(t *testing.T) {
 		load.cutNodeID.Store(7)
 		require.Less(t, load.sendCalls(t, 2*time.Second)(), 850*time.Millisecond)
 	})
+}
+
+func TestUpdateTailDelay_IgnoresAMinorityOfLateLinks(t *testing.T) {
+	const now = time.Minute
+	for lateCount, expected := range map[uint32]time.Duration{1: 0, 22: 0, 23: 22 * time.Second} {
+		links := make(map[uint32]*link)
+		for nodeID := uint32(1); nodeID <= tunnelNodeCount; nodeID++ {
+			l, delay := new(link), time.Duration(nodeID)*time.Second
+			l.pingSentAt.Store(int64(now - pingTimeout))
+			l.recordAnswerDelay(now-delay, now, nodeID <= lateCount)
+			l.receivedAt.Store(int64(now))
+			links[nodeID] = l
+		}
+		var path pathMonitor
+		path.updateTailDelay(links, now)
+		require.Equal(t, expected, path.getRoundTrip(now), "%d late links", lateCount)
+		path.updateTailDelay(links, now+answerDelayLifetime)
+		require.Zero(t, path.getRoundTrip(now+answerDelayLifetime))
+	}
 }

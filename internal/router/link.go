@@ -50,6 +50,9 @@ type link struct {
 	// pingedAt is 0, or the Router.sweptTime of the outstanding ping.
 	// pingSentAt is the time of the latest ping, or of the first one of an outstanding series.
 	pingedAt, pingSentAt atomic.Int64
+	// lateAnswerAt is 0, or when an answer last came pingTimeout or more after a ping.
+	// answerDelay is the highest delay of the recent answers, and answerDelayAt the time of that answer.
+	lateAnswerAt, answerDelay, answerDelayAt atomic.Int64
 	// progressAt is when a part of an incomplete frame last arrived.
 	progressAt atomic.Int64
 	// relay and searchAt serve all shards that the node leads, while it is unusable: see route.

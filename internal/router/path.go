@@ -12,6 +12,8 @@ const (
 	maxSlowdown = 16
 	// roundTripLifetime ends a round trip that no answer has renewed.
 	roundTripLifetime = 10 * time.Second
+	// answerDelayLifetime is how long a link's answerDelay counts toward tailDelay.
+	answerDelayLifetime = 3 * time.Second
 	// While no link answers, one link per unprovenInterval is taken for failed, and all are after maxUnprovenTime.
 	unprovenInterval, maxUnprovenTime = 2500 * time.Millisecond, 10 * time.Second
 )
@@ -23,9 +25,13 @@ const (
 //   - A link is taken for failed only after another has answered a later message. A shared queue cannot cause that order.
 //     The exception is for a path that answers nothing, because only a new connection then shows that it has returned.
 //   - Only a link that was pinged raises roundTrip, because a node that is slow to commit answers pings at once. Any link lowers it.
+//   - tailDelay is 0 unless most links have answered a ping late, so a minority of slow nodes delays no detection.
 type pathMonitor struct {
 	// provenAt is when the latest message that has an answer was sent.
 	provenAt, roundTrip atomic.Int64
+	// tailDelay is the second highest answerDelay of the links. A full queue drops packets, so each connection
+	// waits for its own retransmissions, while roundTrip measures the one that has lost nothing.
+	tailDelay atomic.Int64
 	// silentAt is when a ping was last overdue without a later answer, and unprovenAt when such a link was last taken for
 	// failed. Both belong to the sweeps, and are 0 at first.
 	silentAt, unprovenAt time.Duration
@@ -35,7 +41,7 @@ func (p *pathMonitor) addAnswer(sentAt, now time.Duration, wasPinged bool) {
 	if int64(sentAt) <= p.provenAt.Load() {
 		return
 	}
-	if roundTrip := p.getRoundTrip(now); wasPinged || now-sentAt < roundTrip {
+	if roundTrip := p.getLatestRoundTrip(now); wasPinged || now-sentAt < roundTrip {
 		p.roundTrip.Store(int64(now - sentAt))
 	} else if roundTrip == 0 && p.roundTrip.Load() != 0 {
 		p.roundTrip.Store(0)
@@ -43,7 +49,49 @@ func (p *pathMonitor) addAnswer(sentAt, now time.Duration, wasPinged bool) {
 	p.provenAt.Store(int64(sentAt))
 }
 
+// recordAnswerDelay requires l.mutex. sentAt is 0 if the answered message is unknown.
+func (l *link) recordAnswerDelay(sentAt, now time.Duration, wasPinged bool) {
+	if wasPinged && now-time.Duration(l.pingSentAt.Load()) >= pingTimeout {
+		l.lateAnswerAt.Store(int64(now))
+	}
+	// Even on a link that loses packets most answers are fast, so a lower delay replaces only an old one.
+	isOld := now-time.Duration(l.answerDelayAt.Load()) >= answerDelayLifetime/2
+	if delay := int64(now - sentAt); sentAt != 0 && (isOld || delay > l.answerDelay.Load()) {
+		l.answerDelay.Store(delay)
+		l.answerDelayAt.Store(int64(now))
+	}
+}
+
+// updateTailDelay belongs to the sweeps.
+func (p *pathMonitor) updateTailDelay(links map[uint32]*link, now time.Duration) {
+	isRecent := func(eventAt *atomic.Int64, lifetime time.Duration) bool {
+		return eventAt.Load() != 0 && now-time.Duration(eventAt.Load()) < lifetime
+	}
+	var answeringCount, lateCount int
+	var highestDelay, secondDelay int64
+	for _, l := range links {
+		if isRecent(&l.receivedAt, roundTripLifetime) {
+			answeringCount++
+		}
+		if !isRecent(&l.lateAnswerAt, roundTripLifetime) {
+			continue
+		}
+		if lateCount++; isRecent(&l.answerDelayAt, answerDelayLifetime) {
+			delay := l.answerDelay.Load()
+			highestDelay, secondDelay = max(highestDelay, delay), max(secondDelay, min(highestDelay, delay))
+		}
+	}
+	if 2*lateCount <= answeringCount {
+		secondDelay = 0
+	}
+	p.tailDelay.Store(secondDelay)
+}
+
 func (p *pathMonitor) getRoundTrip(now time.Duration) time.Duration {
+	return max(p.getLatestRoundTrip(now), time.Duration(p.tailDelay.Load()))
+}
+
+func (p *pathMonitor) getLatestRoundTrip(now time.Duration) time.Duration {
 	if roundTrip := time.Duration(p.roundTrip.Load()); now-time.Duration(p.provenAt.Load()) < roundTrip+roundTripLifetime {
 		return roundTrip
 	}
@@ -63,7 +111,7 @@ func (p *pathMonitor) getSlowdown(now time.Duration) float64 {
 // getBatchDelay returns 0, or on a slow path the time for which a request waits for others while its link has unanswered ones.
 // The packets then fall as the queue grows. With one per request, it would drain only at the rate of the path's spare capacity.
 func (r *Router) getBatchDelay() time.Duration {
-	if r.path.roundTrip.Load() < int64(pingDelay) {
+	if max(r.path.roundTrip.Load(), r.path.tailDelay.Load()) < int64(pingDelay) {
 		return 0
 	}
 	return r.path.getRoundTrip(r.getNow()) / roundTripFactor

@@ -50,6 +50,7 @@ func (l *link) receiveBatch(batch *onelogv1.ResponseBatch, answered []attempt) [
 			sentAt = time.Duration(l.pingSentAt.Load())
 		}
 		l.router.path.addAnswer(sentAt, now, wasPinged)
+		l.recordAnswerDelay(sentAt, now, wasPinged)
 		l.receivedAt.Store(int64(now))
 		l.pingedAt.Store(0)
 	} else if l.pingedAt.Load() != 0 {

@@ -172,6 +172,7 @@ func (r *Router) runSweeps() {
 		if now-checkedAt >= redialInterval {
 			checkedAt = now
 			r.checkIsolation(now)
+			r.path.updateTailDelay(r.table.Load().links, now)
 		}
 		remaining := shards[:0]
 		for _, active := range shards {
