@@ -197,6 +197,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | backup | [Two restores of a backup with a future date reused versions](restore-of-a-future-backup.md) | current |
 | client | [A chunked PUT in HTTP/1.0 stored an empty value](chunked-http10-put.md) | current |
 | client | [A client's failure detection kept its own network saturated](client-congestion-collapse.md) | current |
+| client | [A client measured its path by the connection that had lost no packet](client-congestion-with-loss.md) | open |
 | client | [Reused versions](reused-versions.md) | current |
 | client | [Requests that did not route around one fault](routing-around-one-link.md) | current |
 | client | [The Go client kept a draining stream that had become silent](silent-draining-stream.md) | current |
@@ -303,6 +304,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | overload | [Open streams locked out other clients, and administrative messages had no charge](calls-share-by-certificate.md) | current |
 | overload | [A mild overload stayed at the fixed limits without credits](fixed-limit-without-credits.md) | current |
 | overload | [One overloaded copyset made clients shed requests for healthy ones](healthy-copyset-sheds.md) | current |
+| overload | [The queue of a shared account delayed other keys, and its onset wasted begun transactions](hot-queue.md) | current |
 | overload | [Large transactions used up the budget for calls](large-calls-fill-the-budget.md) | current |
 | overload | [Holds that expired together slowed all writes](mass-expiry.md) | current |
 | overload | [One client blocked a node for all others](one-client-blocks-node.md) | current |
