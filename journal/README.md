@@ -75,6 +75,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | performance | [Paced event loops in nodes and clients, and prefetches in followers](cpu-per-request.md) | current |
 | performance | [The manual has only figures of its own release](earlier-figures.md) | current |
 | performance | [The event loop, and the tail that remains](event-loop.md) | current |
+| performance | [The goals and their results are in the journal, and the manual has the figures](goals-and-results.md) | current |
 | performance | [When a worker's cycle ends](group-commit.md) | current |
 | performance | [Large values](large-values.md) | current |
 | performance | [The load generator](load-generator.md) | current |

@@ -18,4 +18,4 @@ the commands for an undo name the archive's location and identity, and the relea
 - Cuts delay transactions, a saturated key raises the p99 of other shards, and a full disk refuses a delete with an idempotency key.
 - The calls of a connected client end as `timeout` after its certificate is revoked. `examples/undo` has no TLS settings.
 
-The page on performance still reports single runs, and releases are still named by their commits.
+The [missed goals](goals-and-results.md) have moved from the manual to the journal. Releases are still named by their commits, because none has another name.
