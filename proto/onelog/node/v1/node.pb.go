@@ -2190,8 +2190,10 @@ type ReplicaStatus struct {
 	// Leader only, parallel to membership.members: the highest replicated index.
 	MatchIndexes []uint64 `protobuf:"varint,11,rep,packed,name=match_indexes,json=matchIndexes,proto3" json:"match_indexes,omitempty"`
 	// Counted while leader, since the process started.
-	WriteCount    uint64 `protobuf:"varint,12,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
-	ReadCount     uint64 `protobuf:"varint,13,opt,name=read_count,json=readCount,proto3" json:"read_count,omitempty"`
+	WriteCount uint64 `protobuf:"varint,12,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	ReadCount  uint64 `protobuf:"varint,13,opt,name=read_count,json=readCount,proto3" json:"read_count,omitempty"`
+	// The steps of other shards' transactions, which those two counts omit from format version 6 on.
+	StepCount     uint64 `protobuf:"varint,27,opt,name=step_count,json=stepCount,proto3" json:"step_count,omitempty"`
 	MemtableBytes uint64 `protobuf:"varint,14,opt,name=memtable_bytes,json=memtableBytes,proto3" json:"memtable_bytes,omitempty"`
 	// Log payload that a restart would replay.
 	UnflushedBytes uint64 `protobuf:"varint,15,opt,name=unflushed_bytes,json=unflushedBytes,proto3" json:"unflushed_bytes,omitempty"`
@@ -2355,6 +2357,13 @@ func (x *ReplicaStatus) GetWriteCount() uint64 {
 func (x *ReplicaStatus) GetReadCount() uint64 {
 	if x != nil {
 		return x.ReadCount
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetStepCount() uint64 {
+	if x != nil {
+		return x.StepCount
 	}
 	return 0
 }
@@ -2577,6 +2586,10 @@ type NodeStatus struct {
 	ReserveBytes uint64 `protobuf:"varint,51,opt,name=reserve_bytes,json=reserveBytes,proto3" json:"reserve_bytes,omitempty"`
 	// The size of the file system, or 0 for a release that reports none.
 	DiskBytes uint64 `protobuf:"varint,52,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	// The part of disk_bytes that files take. It omits the blocks that the file system reserves, as free_bytes does. 0 before format version 6.
+	UsedBytes uint64 `protobuf:"varint,53,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
+	// The peers that a trusted store refuses, because they have seen positions that it has lost.
+	RefusedNodeIds []uint32 `protobuf:"varint,54,rep,packed,name=refused_node_ids,json=refusedNodeIds,proto3" json:"refused_node_ids,omitempty"`
 	// Absent without an open store.
 	LogPosition *LogPosition `protobuf:"bytes,70,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
 	// The setting cluster-id, or 0.
@@ -2827,6 +2840,20 @@ func (x *NodeStatus) GetDiskBytes() uint64 {
 		return x.DiskBytes
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetUsedBytes() uint64 {
+	if x != nil {
+		return x.UsedBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetRefusedNodeIds() []uint32 {
+	if x != nil {
+		return x.RefusedNodeIds
+	}
+	return nil
 }
 
 func (x *NodeStatus) GetLogPosition() *LogPosition {
@@ -4902,7 +4929,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\romit_replicas\x18\x01 \x01(\bR\fomitReplicas\x12$\n" +
 	"\x0eprobed_node_id\x18\n" +
 	" \x01(\rR\fprobedNodeId\x12\x1b\n" +
-	"\tomit_load\x18\v \x01(\bR\bomitLoadJ\x04\b\x02\x10\x03\"\xf9\r\n" +
+	"\tomit_load\x18\v \x01(\bR\bomitLoadJ\x04\b\x02\x10\x03\"\x98\x0e\n" +
 	"\rReplicaStatus\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x1d\n" +
 	"\n" +
@@ -4923,7 +4950,9 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\vwrite_count\x18\f \x01(\x04R\n" +
 	"writeCount\x12\x1d\n" +
 	"\n" +
-	"read_count\x18\r \x01(\x04R\treadCount\x12%\n" +
+	"read_count\x18\r \x01(\x04R\treadCount\x12\x1d\n" +
+	"\n" +
+	"step_count\x18\x1b \x01(\x04R\tstepCount\x12%\n" +
 	"\x0ememtable_bytes\x18\x0e \x01(\x04R\rmemtableBytes\x12'\n" +
 	"\x0funflushed_bytes\x18\x0f \x01(\x04R\x0eunflushedBytes\x12\x1c\n" +
 	"\tthrottled\x18\x10 \x01(\bR\tthrottled\x126\n" +
@@ -4962,7 +4991,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x1cWRITE_REFUSAL_COMMIT_STALLED\x10\x04\x12\x1b\n" +
 	"\x17WRITE_REFUSAL_THROTTLED\x10\x05\x12!\n" +
 	"\x1dWRITE_REFUSAL_NO_CLUSTER_TIME\x10\x06\x12\x1f\n" +
-	"\x1bWRITE_REFUSAL_LEADER_CHANGE\x10\aJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\xe7\f\n" +
+	"\x1bWRITE_REFUSAL_LEADER_CHANGE\x10\aJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\xb0\r\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -5001,7 +5030,10 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"free_bytes\x182 \x01(\x04R\tfreeBytes\x12#\n" +
 	"\rreserve_bytes\x183 \x01(\x04R\freserveBytes\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x184 \x01(\x04R\tdiskBytes\x12>\n" +
+	"disk_bytes\x184 \x01(\x04R\tdiskBytes\x12\x1d\n" +
+	"\n" +
+	"used_bytes\x185 \x01(\x04R\tusedBytes\x12(\n" +
+	"\x10refused_node_ids\x186 \x03(\rR\x0erefusedNodeIds\x12>\n" +
 	"\flog_position\x18F \x01(\v2\x1b.onelog.node.v1.LogPositionR\vlogPosition\x122\n" +
 	"\x15configured_cluster_id\x18G \x01(\x06R\x13configuredClusterId\x127\n" +
 	"\x17certificate_fingerprint\x18Z \x01(\fR\x16certificateFingerprint\x12%\n" +
