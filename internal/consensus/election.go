@@ -17,6 +17,10 @@ type electionTimer struct {
 	// The counts are since the last known leader.
 	preVoteCount, termCount int
 	silentAudits            int
+	// abstentionTicksLeft keeps a replica that was stalled as the leader from campaigning.
+	abstentionTicksLeft int
+	// sentReachability is the last one that the current leader was sent.
+	sentReachability reachability
 	// transferTerm is the term of the latest leadership transfer, in which this replica was the target or was asked for its vote.
 	transferTerm uint64
 	// deferredPreVote is the latest request that arrived while this follower knew a leader, or the zero value.
@@ -44,7 +48,7 @@ func (g *Group) refreshRole() {
 	switch {
 	case g.leaderID != 0 && (leaderChanged || termChanged):
 		g.election.preVoteCount, g.election.termCount, g.election.deferredPreVote = 0, 0, preVote{}
-		g.election.lossTicksLeft, g.reads.needsRequest = 0, true
+		g.election.lossTicksLeft, g.election.sentReachability, g.reads.needsRequest = 0, reachability{}, true
 	case g.leaderID == 0 && termChanged:
 		// The time doubles with each failure, so that slow syncs cannot prevent all elections.
 		ticks := min(retryTicks<<min(g.election.termCount, 8), 2*stableTicks)
@@ -99,7 +103,7 @@ func (g *Group) startCampaign() {
 	g.election.answeredIDs, g.election.longestRejection, g.election.isDelegated = g.election.answeredIDs[:0], preVote{}, false
 	ticks := min(1+g.election.preVoteCount, stableTicks/2)
 	g.election.ticksLeft = g.addJitter(ticks)
-	if g.leader == nil && g.isVoter() && g.mayVoteFor(g.getLogEnd()) {
+	if g.leader == nil && g.election.abstentionTicksLeft == 0 && g.isVoter() && g.mayVoteFor(g.getLogEnd()) {
 		_ = g.loadLibrary().Campaign()
 		g.refreshRole()
 	}
@@ -171,10 +175,13 @@ func (g *Group) handleVoteRequest(sender *member, m *wire.Message) {
 
 // HandlePeerChange reacts to a new connection to a node (up), or the loss of one.
 func (g *Group) HandlePeerChange(link Link, up bool) {
+	peer := g.findMemberOnNode(link.GetNodeID())
+	if peer != nil {
+		peer.voterHint = 0
+	}
 	if g.reviseEvidence(link.GetNodeID()); !g.active {
 		return
 	}
-	peer := g.findMemberOnNode(link.GetNodeID())
 	switch {
 	case g.leader != nil && !up && !g.HasLiveMajority():
 		// The others are electing a leader. Requests that stayed here would learn of it only by their timeout.
@@ -185,6 +192,10 @@ func (g *Group) HandlePeerChange(link Link, up bool) {
 		peer.commitIndex, peer.fitTicks, peer.rejoinIndex = 0, 0, g.hardState.Commit
 		if peer.State == tracker.StateReplicate {
 			peer.BecomeProbe()
+		}
+		if up && g.leader.stall.awaitedRound != 0 {
+			// The connection may again fail at its first entry.
+			g.repeatConfirmations()
 		}
 		if up {
 			g.broadcastHeartbeat()

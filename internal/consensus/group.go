@@ -103,6 +103,8 @@ type Group struct {
 	// leader confirmed after this replica was created.
 	caughtUp  bool
 	isDamaged bool
+	// missesVoter is the inverse of ReachesAllVoters.
+	missesVoter bool
 	// requiredIndex is the committed index that the latest heartbeat has named for IsLagging.
 	requiredIndex uint64
 	// leader is nil unless role is StateLeader.
@@ -275,11 +277,13 @@ func (g *Group) GetStatus() *nodev1.ReplicaStatus {
 // Tick advances timeouts by TickInterval, and reports whether the replica has
 // any running. An idle replica has none.
 func (g *Group) Tick() (busy bool) {
+	g.tickReachability()
 	if g.tickActivation(); !g.active {
 		return false
 	}
 	g.tickCache()
 	g.ReportThrottlingEnd()
+	g.election.abstentionTicksLeft = max(g.election.abstentionTicksLeft-1, 0)
 	if g.leader != nil {
 		busy = g.tickLeader()
 	} else {

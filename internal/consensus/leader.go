@@ -34,12 +34,13 @@ type leadership struct {
 	// firstCommit is the commit index that a majority stores with the term's first entry.
 	firstCommit uint64
 	transfer    transfer
+	stall       stall
 
 	// hasThrottledMajority is set if a commit needs a follower that is throttled.
 	hasThrottledMajority bool
 
 	// The values at the previous tick.
-	tickLastIndex, tickRound uint64
+	tickLastIndex, tickCommit, tickRound uint64
 }
 
 // beginLeadership drops the library. Its term and vote are in the log, because no vote was requested before.
@@ -121,9 +122,11 @@ func (g *Group) tickLeader() (busy bool) {
 	overdue := g.updateThrottledMajority() || !g.HasLiveMajority() || l.transfer.started
 	if l.confirmations.GetCount() > 0 && l.confirmations.Peek().round <= l.tickRound {
 		// A stream's acknowledgement waits for the follower's disk, and these messages do not.
-		overdue, l.needsRound = true, true
-		g.beginRound()
-		g.sendConfirmations(true)
+		overdue = true
+		g.repeatConfirmations()
+	}
+	if busy = g.tickStall(); g.leader == nil {
+		return true
 	}
 	g.rankFollowers()
 	announcement, hasStall := g.newStreamRecord(nil), false

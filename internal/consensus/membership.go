@@ -32,6 +32,8 @@ type member struct {
 	id, storeID uint64
 	nodeID      uint32
 	isLearner   bool
+	// voterHint is that of the member's last pre-vote on the current connection, or 0.
+	voterHint uint8
 	// link is nil for the local replica.
 	link Link
 	progress

@@ -67,6 +67,9 @@ func (g *Group) HandleMessage(link Link, m *wire.Message) {
 			g.stepMessage(sender, m, m.Term == g.term)
 		}
 	case kindPreVote:
+		if sender != nil {
+			sender.voterHint = uint8(m.RejectHint)
+		}
 		g.handlePreVote(sender, m)
 	case kindVote:
 		g.handleVoteRequest(sender, m)
@@ -200,9 +203,13 @@ func (g *Group) sendToReplica(m wire.Message) {
 	if link == nil {
 		return
 	}
-	if m.Kind == kindHeartbeatResponse {
-		m.Commit, m.Reject, m.Index = g.hardState.Commit, g.host.IsThrottled(g), g.host.GetCompactionProgress()
-	} else if m.Kind == kindPreVoteResponse && m.Reject {
+	switch {
+	case m.Kind == kindHeartbeatResponse:
+		g.election.sentReachability = g.measureReachability()
+		m.Commit, m.Reject, m.Index, m.LogTerm = g.hardState.Commit, g.host.IsThrottled(g), g.host.GetCompactionProgress(), g.election.sentReachability.encode()
+	case m.Kind == kindPreVote:
+		m.RejectHint = g.getVoterHint()
+	case m.Kind == kindPreVoteResponse && m.Reject:
 		m.LogTerm, m.Index = g.log.getTerm(g.log.lastIndex), g.log.lastIndex
 	}
 	g.sendMessage(link, m)

@@ -60,6 +60,13 @@ func (g *Group) sendConfirmations(avoidsStreams bool) {
 	g.releaseConfirmed()
 }
 
+// repeatConfirmations starts a round whose messages do not wait for the followers' disks.
+func (g *Group) repeatConfirmations() {
+	g.leader.needsRound = true
+	g.beginRound()
+	g.sendConfirmations(true)
+}
+
 func (g *Group) recordConfirmation(from *member, round uint64) {
 	if round > from.confirmedRound {
 		from.confirmedRound = round

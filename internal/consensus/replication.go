@@ -22,6 +22,9 @@ type progress struct {
 	rejoinIndex uint64
 	// sentRound is the last round of confirmation that a stream has carried.
 	sentRound, confirmedRound uint64
+	// checkedMatch is Match at the last check of a stall.
+	checkedMatch uint64
+	reachability reachability
 	// advanced is set if Match grew since the last tick.
 	advanced bool
 	// stalledTicks counts the consecutive ticks in which Match did not grow, and the member lacked an entry or the commit index.
@@ -128,6 +131,7 @@ func (g *Group) handleFollowerResponse(from *member, m *wire.Message) {
 	switch {
 	case m.Kind == kindHeartbeatResponse:
 		from.commitIndex, from.throttled, from.MsgAppFlowPaused = m.Commit, m.Reject, false
+		from.reachability = decodeReachability(m.LogTerm)
 		from.pacing.recordCompactionProgress(m.Index)
 		g.updateThrottledMajority()
 		if from.Match < g.log.lastIndex || from.State == tracker.StateProbe {

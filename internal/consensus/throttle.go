@@ -35,8 +35,8 @@ func (g *Group) reportThrottling() {
 		return
 	}
 	g.throttledTerm = throttledTerm
-	if link := g.findLink(g.leaderID); link != nil && g.active {
-		g.sendMessage(link, wire.Message{Kind: kindHeartbeatResponse, To: g.leaderID, Term: g.term, Commit: g.hardState.Commit, Reject: throttledTerm != 0})
+	if g.active {
+		g.sendToReplica(wire.Message{Kind: kindHeartbeatResponse, To: g.leaderID, Term: g.term})
 	}
 }
 

@@ -79,10 +79,10 @@ func (g *Group) canLead(follower *member, recentIndex uint64) bool {
 	return follower.isFitVoter() && !follower.throttled && !follower.isDamaged && follower.Match > 0 && follower.Match+maxLagEntries >= recentIndex
 }
 
-// advanceTransfer tells the target to campaign once every proposal is applied and the target has the log.
+// advanceTransfer tells the target to campaign once it has the log, and every proposal is applied or the leader is stalled.
 func (g *Group) advanceTransfer() {
 	l := g.leader
-	if l.transfer.nodeID == 0 || l.transfer.started || g.appliedIndex != g.log.lastIndex || l.finishChange != nil {
+	if l.transfer.nodeID == 0 || l.transfer.started || !l.stall.isProven() && (g.appliedIndex != g.log.lastIndex || l.finishChange != nil) {
 		return
 	}
 	if target := g.findMemberOnNode(l.transfer.nodeID); target != nil && target.Match == g.log.lastIndex {
@@ -120,15 +120,7 @@ func (g *Group) tickTransfer() (busy bool) {
 		return true
 	}
 	// The preferred leader may not reach a learner that this one is rebuilding.
-	return g.hasLiveLearner() || g.tickCutLink() || g.tickPreferredMembers(isThrottled) || isThrottled
-}
-
-// ReachesAllVoters reports whether this replica has a connection to each voter, and each is fit. One that reaches
-// no majority is unfit. It must be replaced, so no leadership moves for its sake.
-func (g *Group) ReachesAllVoters() bool {
-	return !g.hasMember(func(other *member) bool {
-		return other.link != nil && !other.isLearner && (!other.isLive() || other.link.GetFlags()&transport.FlagUnfit != 0)
-	})
+	return g.tickCutLink() || g.hasLiveLearner() || g.tickPreferredMembers(isThrottled) || isThrottled
 }
 
 func (g *Group) hasDisconnectedVoter() bool {
@@ -139,15 +131,18 @@ func (m *member) declinesLeadership() bool {
 	return m.link.GetFlags()&transport.FlagDeclinesLeadership != 0
 }
 
-// tickCutLink starts a transfer to a voter that reaches all others, if this leader does not, and reports whether there
-// is one. A follower gets entries only from its leader. If that follower is down instead, every voter declines.
+// tickCutLink starts a transfer to a voter that reaches this leader's members and a further voter, and reports whether there
+// is one. A follower gets entries only from its leader.
 func (g *Group) tickCutLink() (hasSuccessor bool) {
 	t, successorID := &g.leader.transfer, uint32(0)
 	if g.hasDisconnectedVoter() {
-		successorID = g.chooseSuccessorAmong(func(other *member) bool { return !other.declinesLeadership() })
+		successorID = g.chooseSuccessorAmong(func(other *member) bool { return g.wouldGainVoter(other) && !g.wouldLoseMember(other) })
 	}
 	if t.cutLinkTicks++; successorID == 0 {
 		t.cutLinkTicks = 0
+	} else if t.cutLinkTicks == cutLinkTicks/2 {
+		// A later reachability may have been lost.
+		g.broadcastHeartbeat()
 	} else if t.cutLinkTicks >= cutLinkTicks {
 		t.nodeID = successorID
 	}
@@ -182,7 +177,7 @@ func (g *Group) tickPreferredMembers(isThrottled bool) (isAnyLive bool) {
 			}
 			continue
 		}
-		if other.declinesLeadership() && g.ReachesAllVoters() {
+		if other.declinesLeadership() && g.ReachesAllVoters() || g.wouldLoseMember(other) {
 			continue
 		}
 		if other.fitTicks++; !g.canLead(other, g.hardState.Commit) || other.link.GetFlags()&transport.FlagReady == 0 {
@@ -196,8 +191,11 @@ func (g *Group) tickPreferredMembers(isThrottled bool) (isAnyLive bool) {
 	return isAnyLive
 }
 
-// chooseSuccessor returns the node of the fit voter with the best priority, or 0.
+// chooseSuccessor returns the node of the fit voter with the best priority, or 0. It prefers one that reaches this leader's members.
 func (g *Group) chooseSuccessor() uint32 {
+	if nodeID := g.chooseSuccessorAmong(func(other *member) bool { return !g.wouldLoseMember(other) }); nodeID != 0 {
+		return nodeID
+	}
 	return g.chooseSuccessorAmong(func(*member) bool { return true })
 }
 

@@ -74,16 +74,6 @@ func (w *worker) updateHealth(summary *tickSummary) {
 	w.health.LedDataShardCount.Store(uint32(summary.ledDataShardCount))
 	w.health.FollowsMostShards.Store(2*summary.ledDataShardCount <= len(w.replicas))
 	w.health.IsThrottled.Store(w.isLogThrottled() || w.flusher.total.exceedsPercent(w.flusher.totalLimit, throttledPercent))
-	if !w.store.health.IsNetworkUnstable() {
-		return
-	}
-	// A transfer needs the same connections as a commit.
-	for _, hosted := range w.replicas {
-		if hosted.IsCommitStalled() {
-			hosted.Resign()
-			w.markDirty(hosted)
-		}
-	}
 }
 
 // updateMajority finds a follower without a majority, or a worker none of whose replicas has had one for a while, as after a start.

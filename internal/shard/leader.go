@@ -46,9 +46,6 @@ type leadership struct {
 
 func (l *leadership) isStalled() bool { return l.stalledTicks > maxStalledTicks }
 
-// IsCommitStalled reports whether the replica leads, and its proposals have waited for maxStalledTicks.
-func (s *Shard) IsCommitStalled() bool { return s.leader != nil && s.leader.isStalled() }
-
 func (s stateMachine) BeginLeadership() {
 	s.leader = &leadership{serviceClock: serviceClock{Host: s.host}}
 	s.failFollowerReads()

@@ -55,8 +55,9 @@ const envelopeSize = 8
 
 // Message is a message between two replicas of a shard. The fields are those
 // of raftpb.Message, except that a heartbeat response carries the follower's
-// Commit, and Reject if the follower is throttled. In that response and in an
-// acknowledgement, a RejectHint of 1 says that the follower is damaged.
+// Commit, Reject if the follower is throttled, and in LogTerm the members that it reaches. In that response and in an
+// acknowledgement, a RejectHint of 1 says that the follower is damaged. In a pre-vote request, it says whether the
+// sender has a majority and takes entries (1) or not (2).
 type Message struct {
 	Kind                                               MessageKind
 	Reject                                             bool

@@ -27,8 +27,8 @@ type faultDetector struct {
 	// fault and probationReason are nil while there is none.
 	fault, probationReason atomic.Pointer[string]
 	// flushProblem is the error of the latest flush, or nil.
-	flushProblem                    atomic.Pointer[string]
-	isLogStalled, isNetworkUnstable atomic.Bool
+	flushProblem atomic.Pointer[string]
+	isLogStalled atomic.Bool
 
 	// The remaining fields belong to the transport's ticker.
 	leaderlessTicks, stalledTicks    int64
@@ -62,7 +62,6 @@ func (d *faultDetector) updateFault() (isUnfit bool) {
 	if d.leaderlessTicks++; !d.isLeaderless() {
 		d.leaderlessTicks = 0
 	}
-	d.isNetworkUnstable.Store(d.transport.HasUnstableConnections())
 	leaderFault, accessFault := d.findLeaderFault(), d.findAccessFault()
 	d.updateProbation(leaderFault)
 	if fault := cmp.Or(accessFault, leaderFault, d.findOtherFault()); fault == "" {
@@ -94,7 +93,7 @@ func (d *faultDetector) findLeaderFault() string {
 	// A stall of the whole disk is compared with the peers' instead.
 	case d.Readers.hasHungRead() && !d.isLogStalled.Load():
 		return fmt.Sprintf("a table read has not finished after %v", time.Duration(faultTicks)*transport.TickInterval)
-	case d.isNetworkUnstable.Load():
+	case d.transport.HasUnstableConnections():
 		return "the connections to most peers keep failing; check the network and its MTU"
 	}
 	return ""

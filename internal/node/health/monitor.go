@@ -133,9 +133,6 @@ func (m *Monitor) IsUnfit() bool { return m.isUnfit.Load() }
 // IsLogStalled reports whether a sync has lasted for MaxLogStall, or the log cannot grow.
 func (m *Monitor) IsLogStalled() bool { return m.faults.isLogStalled.Load() }
 
-// IsNetworkUnstable reports whether the connections to most peers keep failing.
-func (m *Monitor) IsNetworkUnstable() bool { return m.faults.isNetworkUnstable.Load() }
-
 // CannotCallPeers reports whether no peer answers at its client address, to which requests are forwarded.
 func (m *Monitor) CannotCallPeers() bool { return m.reachability.cannotCallPeers.Load() }
 

@@ -69,7 +69,8 @@ func TestHeadline_NamesWhyALeaderRefusesWrites(t *testing.T) {
 		"cut links and a hung disk": {func(s *simulation, leader *simNode, followers []*simNode) {
 			followers[0].stallDisk(lastingFaultDuration, isAnyFile)
 			time.Sleep(3 * time.Second)
-			s.fabric.Partition(getHosts(leader), getHosts(followers[1:3]...))
+			// No voter reaches a majority with working disks, so no other leader could commit.
+			s.fabric.Partition(getHosts(leader, followers[3]), getHosts(followers[1:3]...))
 		}, "no majority stores"},
 		"hung flushes": {func(s *simulation, _ *simNode, _ []*simNode) {
 			for _, machine := range s.nodes {
