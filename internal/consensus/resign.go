@@ -45,15 +45,15 @@ func (g *Group) tickStall() (busy bool) {
 		return false
 	}
 	if s.ticks++; s.ticks%stallCheckTicks == 0 {
-		g.checkStall(lacksCommit)
+		g.checkStall()
 	}
 	return lacksCommit || s.awaitedRound != 0
 }
 
-func (g *Group) checkStall(lacksCommit bool) {
+func (g *Group) checkStall() {
 	l, s := g.leader, &g.leader.stall
-	couldCommit := func(follower *member) bool { return g.reachesIdleMajority(follower, 0, lacksCommit) }
-	hasConfirmed := func(follower *member) bool { return g.reachesIdleMajority(follower, s.awaitedRound, lacksCommit) }
+	couldCommit := func(follower *member) bool { return g.reachesIdleMajority(follower, 0) }
+	hasConfirmed := func(follower *member) bool { return g.reachesIdleMajority(follower, s.awaitedRound) }
 	switch {
 	case !g.hasMember(couldCommit):
 		s.awaitedRound, s.roundCount = 0, 0
@@ -78,8 +78,8 @@ func (g *Group) checkStall(lacksCommit bool) {
 }
 
 // reachesIdleMajority reports whether follower could commit as the leader, with voters that have confirmed round if they are connected
-// to this one. A follower without a reachability is assumed to reach all voters if lacksCommit, because an election then costs least.
-func (g *Group) reachesIdleMajority(follower *member, round uint64, lacksCommit bool) bool {
+// to this one. A follower without a reachability is assumed to reach all voters, unless the shard lacks space, which can last for days.
+func (g *Group) reachesIdleMajority(follower *member, round uint64) bool {
 	if follower.link == nil || follower.isLearner || !g.isIdleVoter(follower, round) {
 		return false
 	}
@@ -97,7 +97,7 @@ func (g *Group) reachesIdleMajority(follower *member, round uint64, lacksCommit 
 		case voter.isLive():
 			return g.isIdleVoter(voter, round) && (!hasReport || follower.reachability.isConnectedTo(index))
 		default:
-			return g.canFollowerUse(follower, index) || !hasReport && lacksCommit && voter.nodeID != nodev1.PlaceholderNodeID
+			return g.canFollowerUse(follower, index) || !hasReport && !g.space.lacksSpace && voter.nodeID != nodev1.PlaceholderNodeID
 		}
 	})
 }

@@ -35,6 +35,16 @@ var admissionMutations = []mutation{
 		tests:        []testName{{"internal/testkit/sim", "TestCutLink_MovesTheLeadersUntilItIsRestored"}},
 	},
 	{
+		name:         "stalled_leader_stays",
+		replacements: []replacement{{"internal/consensus/resign.go", "\t\tg.checkStall()", "\t\t_ = g.checkStall"}},
+		tests:        []testName{{"internal/testkit/sim", "TestHealthyMajority_TakesWritesUnderAnyFaultsOfTheOthers"}},
+	},
+	{
+		name:         "stalled_leader_counts_throttled_voters",
+		replacements: []replacement{{"internal/consensus/resign.go", " && !voter.throttled", ""}},
+		tests:        []testName{{"internal/testkit/sim", "TestStalledLeader_StaysIfNoOtherCouldCommit"}},
+	},
+	{
 		name:         "network_delay_counts_as_backlog",
 		replacements: []replacement{{"internal/server/overload.go", "min(c.getInputLag(), transitDelay)", "transitDelay"}},
 		tests:        []testName{{"internal/server", "TestOverload_IsNotInferredFromASlowerNetwork"}},

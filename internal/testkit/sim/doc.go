@@ -5,6 +5,7 @@
 //	go test ./internal/testkit/sim                                    # the fixed seeds
 //	go test ./internal/testkit/sim -run RandomFaults -sim.seed 1234   # one seed
 //	go test ./internal/testkit/sim -run EveryOperation -sim.stride 1  # every crash point
+//	go test ./internal/testkit/sim -run HealthyMajority -sim.majority-stride 1
 //	internal/testkit/sim/run-seeds.sh 1 10000                         # a range, in parallel
 //
 // A seed determines the cluster's shape, the fault schedule, the workload's

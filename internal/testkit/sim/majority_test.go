@@ -167,7 +167,7 @@ func runMinorityFaults(t *testing.T, faults minorityFaults, seed uint64) {
 // The combinations with a leader that keeps a connected majority, of which a voter stores nothing, always run.
 func TestHealthyMajority_TakesWritesUnderAnyFaultsOfTheOthers(t *testing.T) {
 	for index, faults := range slices.Concat(listMinorityFaults(1), listMinorityFaults(2)) {
-		if index%*majorityStride == 0 || slices.Contains([]string{
+		if (index+int(*seedFlag))%*majorityStride == 0 || slices.Contains([]string{
 			"leader_true_split_false_hung_1_down_0", "leader_true_split_false_intact_2_hung_0", "leader_true_split_false_intact_2_hung_1",
 			"leader_true_split_false_intact_2_full_0", "leader_true_split_false_hung_2_intact_2", "leader_true_split_false_hung_1",
 		}, faults.formatName()) {
