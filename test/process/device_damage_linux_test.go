@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/placement"
 	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -39,9 +41,14 @@ func (d loopDevice) visitFiles(t *testing.T, visit func(*os.File)) {
 
 // damageValue flips a bit in each stored copy of value, after it has loaded the intact files into the page cache.
 func (d loopDevice) damageValue(t *testing.T, value []byte) {
+	// A pattern can be split between two blocks of the device, but two adjacent ones cannot both be.
+	patterns := map[string]bool{string(value[1024:1040]): true, string(value[1040:1056]): true}
 	d.visitFiles(t, func(file *os.File) {
-		_, err := new(bytes.Buffer).ReadFrom(file)
+		stored, err := io.ReadAll(file)
 		require.NoError(t, err)
+		if offset := bytes.Index(engine.RemoveSalt(file.Name(), bytes.Clone(stored)), value[1024:1056]); offset >= 0 {
+			patterns[string(stored[offset:][:16])], patterns[string(stored[offset+16:][:16])] = true, true
+		}
 	})
 	image, err := os.OpenFile(d.ImagePath, os.O_RDWR, 0)
 	require.NoError(t, err)
@@ -51,11 +58,10 @@ func (d loopDevice) damageValue(t *testing.T, value []byte) {
 	content, err := unix.Mmap(int(image.Fd()), 0, int(info.Size()), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	require.NoError(t, err)
 	defer func() { require.NoError(t, unix.Munmap(content)) }()
-	// A pattern can be split between two blocks of the device, but two adjacent ones cannot both be.
 	flipCount := 0
-	for _, pattern := range [][]byte{value[1024:1040], value[1040:1056]} {
+	for pattern := range patterns {
 		for remainder := content; ; flipCount++ {
-			offset := bytes.Index(remainder, pattern)
+			offset := bytes.Index(remainder, []byte(pattern))
 			if offset < 0 {
 				break
 			}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/devcluster"
+	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
@@ -24,7 +25,7 @@ func findValue(directory, value string) (paths []string, isComplete bool) {
 			return err
 		}
 		content, err := os.ReadFile(path)
-		if bytes.Contains(content, []byte(value)) {
+		if bytes.Contains(engine.RemoveSalt(path, content), []byte(value)) {
 			paths = append(paths, path)
 		}
 		return err

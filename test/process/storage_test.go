@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -94,7 +95,7 @@ func TestEngine_WritesNoWALFileAndNoUnflushedValue(t *testing.T) {
 			continue
 		}
 		require.Regexp(t, `^(LOCK|clock-leads|cluster-time(\.tmp)?|store-[0-9a-f]{16}|(identity|topology)(\.copy|\.tmp)?|tables/(LOCK|FORMAT\.tmp|POSITIONS|store-[0-9a-f]{16}|(FORMAT|MANIFEST-\d+)(\.copy)?|OPTIONS-\d+|marker\..*|.*\.sst))$`, name)
-		require.False(t, bytes.Contains(content, value), "%s holds the unflushed value", name)
+		require.False(t, bytes.Contains(engine.RemoveSalt(name, content), value), "%s holds the unflushed value", name)
 		if path.Ext(name) == ".sst" {
 			tableCount++
 		}

@@ -46,6 +46,8 @@ type Options struct {
 	RunFilterBudget int64
 	// AllowsRuns, if not nil, reports whether the cluster's format version has runs. It must not block.
 	AllowsRuns func() bool
+	// AllowsSalts, if not nil, reports whether the cluster's format version has reached SaltFormatVersion. It must not block.
+	AllowsSalts func() bool
 	// MaxOpenTableCount, unless 0, lowers the number of descriptors for the reads of lookups, views and compactions.
 	MaxOpenTableCount int
 	// MemtableBudget is the node's total memtable size. The levels are sized by
@@ -67,9 +69,11 @@ type Options struct {
 
 // Engine is safe for concurrent use.
 type Engine struct {
-	options       Options
-	tuning        Tuning
-	fs            *guardedFS
+	options Options
+	tuning  Tuning
+	fs      *guardedFS
+	// saltedFS is options.FS, which is below fs.
+	saltedFS      *saltedFS
 	pebbleOptions *pebble.Options
 	db            *pebble.DB
 	scheduler     *scheduler
@@ -155,8 +159,11 @@ func newEngine(options Options) *Engine {
 	options.RunFilterBudget = cmp.Or(options.RunFilterBudget, options.CacheSize)
 	options.MaxOpenTableCount = min(cmp.Or(options.MaxOpenTableCount, maxOpenTableCount), maxOpenTableCount)
 	options.MemtableBudget = min(cmp.Or(options.MemtableBudget, maxFlushRoundSize), maxFlushRoundSize)
+	salted := &saltedFS{FS: options.FS, allowsSalts: options.AllowsSalts, salts: map[string]uint64{}}
+	options.FS = salted
 	e := &Engine{
 		options:        options,
+		saltedFS:       salted,
 		tuning:         cmp.Or(options.Tuning, GetDefaultTuning()),
 		scheduler:      newScheduler(),
 		ingestLock:     make(chan struct{}, 1),
@@ -211,10 +218,10 @@ func (e *Engine) openDatabase() error {
 	stagingPath := fs.PathJoin(directory, stagingDirectory)
 	isNew := e.options.Create && errors.Is(err, os.ErrNotExist)
 	if isNew {
-		err = disk.MakeDirectory(fs, directory)
+		err = cmp.Or(disk.MakeDirectory(fs, directory), e.saltedFS.loadSalts(directory))
 	} else if err == nil {
 		// The staged tables may have taken the space that the copy of the MANIFEST needs.
-		err = cmp.Or(fs.RemoveAll(stagingPath), e.loadDamage(), e.recoverManifest(), disk.UpdateCopy(fs, formatPath))
+		err = cmp.Or(fs.RemoveAll(stagingPath), e.saltedFS.loadSalts(directory), e.loadDamage(), e.recoverManifest(), disk.UpdateCopy(fs, formatPath))
 	}
 	if err != nil {
 		return markCorruption(err)

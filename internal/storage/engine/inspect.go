@@ -59,6 +59,9 @@ func Inspect(fs disk.FS, directory string) (*Report, error) {
 	e := newReadOnlyEngine(fs, directory)
 	defer e.cancel(ErrClosed)
 	if err == nil {
+		err = e.saltedFS.loadSalts(directory)
+	}
+	if err == nil {
 		err = e.openPebble()
 	}
 	if err != nil {
@@ -73,13 +76,13 @@ func Inspect(fs disk.FS, directory string) (*Report, error) {
 	for level, tables := range levels {
 		for _, table := range tables {
 			entry := TableReport{
-				File:      getFileName(table),
+				File:      fs.PathBase(e.getStoredPath(getFileName(table))),
 				Level:     level,
 				SizeBytes: table.Size,
 				FirstSlot: binary.BigEndian.Uint16(table.Smallest.UserKey),
 				LastSlot:  binary.BigEndian.Uint16(table.Largest.UserKey),
 			}
-			entry.HighestLogIndex, err = e.verifyTable(entry.File)
+			entry.HighestLogIndex, err = e.verifyTable(getFileName(table))
 			if entry.ChecksumsValid = err == nil; err != nil {
 				report.Problems = append(report.Problems, fmt.Sprintf("%s: %v", entry.File, err))
 			}
@@ -100,6 +103,11 @@ func newReadOnlyEngine(fs disk.FS, directory string) *Engine {
 }
 
 func getFileName(table pebble.SSTableInfo) string { return table.BackingSSTNum.String() + ".sst" }
+
+// getStoredPath returns the path of a table on the disk, which has its salt.
+func (e *Engine) getStoredPath(name string) string {
+	return e.saltedFS.getStoredPath(e.fs.PathJoin(e.options.Directory, name))
+}
 
 // openTable returns a reader of a table file that bypasses the database and its cache. The reader closes the file.
 func (e *Engine) openTable(name string) (*sstable.Reader, checkedFile, error) {

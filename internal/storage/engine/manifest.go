@@ -68,6 +68,10 @@ func (e *Engine) recoverManifest() error {
 			return readError
 		}
 	}
+	// After a lost write, either file can show valid records of a freed MANIFEST.
+	if commonSize := min(validSize, copiedSize); !bytes.Equal(data[:commonSize], copied[:commonSize]) {
+		return fmt.Errorf("%s and its copy have different valid records in their first %d bytes: %w", path, commonSize, disk.ErrCorrupt)
+	}
 	if copyError == nil && copiedSize > validSize {
 		e.options.Logger.Warn("restoring a damaged or torn MANIFEST from its copy", "path", path, "error", err)
 		data = copied

@@ -113,7 +113,7 @@ func (f *runFixture) findInFiles(record string) map[string]int {
 	for _, entry := range copied.ListFiles() {
 		data, err := disk.ReadBytes(copied.Mount(), entry.Path)
 		require.NoError(f.t, err)
-		if offset := bytes.Index(data, []byte(record[len(record)-24:])); offset >= 0 {
+		if offset := bytes.Index(RemoveSalt(entry.Path, data), []byte(record[len(record)-24:])); offset >= 0 {
 			offsets[entry.Path] = offset
 		}
 	}

@@ -122,13 +122,13 @@ func (e *Engine) copyReadableRecords(writer *tableWriter, span keyspace.Span, sh
 // keepDamagedTable durably stores the file and the filter of the shard's lost range at index.
 // The file may have the last copy of its records.
 func (e *Engine) keepDamagedTable(shardID uint32, index int, lost unreadableRange) error {
-	fs, directory := e.options.FS, e.getSalvagePath(shardID)
+	fs, directory := e.saltedFS.FS, e.getSalvagePath(shardID)
 	if err := disk.MakeDirectory(fs, directory); err != nil {
 		return err
 	}
-	path := fs.PathJoin(directory, lost.fileName)
+	tablePath := e.getStoredPath(lost.fileName)
+	path := fs.PathJoin(directory, fs.PathBase(tablePath))
 	if _, err := fs.Stat(path); errors.Is(err, os.ErrNotExist) {
-		tablePath := fs.PathJoin(e.options.Directory, lost.fileName)
 		if fs.Link(tablePath, path) != nil {
 			if err := vfs.Copy(fs, tablePath, path+disk.TemporarySuffix); err != nil {
 				return err

@@ -9,7 +9,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const spoolHeaderSize = 4
+const (
+	spoolHeaderSize = 4
+	spoolSuffix     = ".spool"
+)
 
 // Spool is a queue of messages in a staged file, for one writing and one reading
 // goroutine. It is not durable, and has no checksums.
@@ -24,7 +27,7 @@ type Spool struct {
 
 // NewSpool returns an empty spool, which the caller closes. It does no I/O.
 func (e *Engine) NewSpool() *Spool {
-	return &Spool{engine: e, path: e.fs.PathJoin(e.options.Directory, stagingDirectory, fmt.Sprintf("%d.spool", e.stagingCount.Add(1)))}
+	return &Spool{engine: e, path: e.fs.PathJoin(e.options.Directory, stagingDirectory, fmt.Sprint(e.stagingCount.Add(1), spoolSuffix))}
 }
 
 func (s *Spool) createFile() error {

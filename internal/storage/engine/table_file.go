@@ -16,9 +16,6 @@ const writebackSize = 256 << 10
 
 // tableFile writes a table in units of writebackSize and starts the writeback
 // of each. Its writes fail once the engine stops, which ends a compaction.
-//
-// Invariant: the file is new. No checksum identifies a table, so after a lost write
-// the blocks of an overwritten table would pass as new ones. See journal/lost-write-to-reused-table.md.
 type tableFile struct {
 	// File is nil after a failed write. Pebble then calls only the methods below.
 	vfs.File

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"os"
 	"slices"
 	"syscall"
@@ -51,7 +50,7 @@ func TestLostWrite_ToATableNeverRestoresAnEarlierOne(t *testing.T) {
 				for start := int64(0); start < int64(table.Size); start += simdisk.SectorSize {
 					for end := start + simdisk.SectorSize; end < int64(table.Size)+simdisk.SectorSize; end += simdisk.SectorSize {
 						damaged := device.Clone()
-						require.NoError(t, damaged.LoseWrites(testDirectory+"/"+getFileName(table), start, end))
+						require.NoError(t, damaged.LoseWrites(engine.getStoredPath(getFileName(table)), start, end))
 						restarted, _ := openTestEngine(t, damaged)
 						if actual, err := readModel(restarted, span); err == nil {
 							require.True(t, model.isEqual(actual), "a lost write to bytes %d to %d of %s is undetected", start, end, getFileName(table))
@@ -62,42 +61,6 @@ func TestLostWrite_ToATableNeverRestoresAnEarlierOne(t *testing.T) {
 			}
 		})
 	}
-}
-
-// This test asserts the present behavior of an entry in docs/reference/known-issues.md, so a fix makes it fail.
-func TestExpectedFailure_LostWriteOverAFreedTableIsDetected(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		device, span := simdisk.New(1), testSpans[0]
-		var path string
-		var models []shardModel
-		var contents [][]byte
-		for index := range uint64(2) {
-			engine, _ := openTestEngine(t, device)
-			models = append(models, shardModel{index: index + 1, records: map[string]string{string(makeKey(span, 0)): string(makeRecord(index+1, 0, 100))}})
-			require.NoError(t, installModel(engine, span, models[index]))
-			levels, err := engine.db.SSTables(pebble.WithKeyRangeFilter(makeKey(span, 0), makeKey(span, 1)))
-			require.NoError(t, err)
-			path = testDirectory + "/" + getFileName(slices.Concat(levels...)[0])
-			require.NoError(t, engine.Close())
-			file, err := device.Mount().Open(path)
-			require.NoError(t, err)
-			content, err := io.ReadAll(file)
-			require.NoError(t, errors.Join(err, file.Close()))
-			contents = append(contents, content)
-		}
-		// The file system has given the sectors of the first table to the second, whose write is lost.
-		require.Len(t, contents[1], len(contents[0]))
-		file, err := device.Mount().OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-		require.NoError(t, err)
-		_, err = file.WriteAt(contents[0], 0)
-		require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
-
-		engine, _ := openTestEngine(t, device)
-		defer engine.Close()
-		actual, err := readModel(engine, span)
-		require.NoError(t, err)
-		require.Equal(t, models[0].records, actual.records)
-	})
 }
 
 func TestRemovals_OfLargeTablesLeaveTheDiskMostlyIdle(t *testing.T) {

@@ -46,7 +46,7 @@ func (e *Engine) recordFailedRead(err error) {
 	if !found || !errors.Is(pathError, syscall.EIO) || !strings.HasSuffix(pathError.Path, ".sst") {
 		return
 	}
-	name := e.fs.PathBase(pathError.Path)
+	name, _ := splitSalt(e.fs.PathBase(pathError.Path))
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if _, isKnown := e.unreadable.failures[name]; !isKnown {

@@ -98,7 +98,7 @@ func (n *simNode) flipBitInValue(matchesPath func(string) bool, value string) (f
 		require.NoError(t, err)
 		data, err := io.ReadAll(file)
 		require.NoError(t, err)
-		if offset := bytes.Index(data, pattern); offset >= 0 && device.FlipBit(entry.Path, 8*int64(offset)) == nil {
+		if offset := bytes.Index(engine.RemoveSalt(entry.Path, data), pattern); offset >= 0 && device.FlipBit(entry.Path, 8*int64(offset)) == nil {
 			flips = append(flips, flippedBit{entry.Path, 8 * int64(offset)})
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -140,7 +141,7 @@ func (s *simulation) tearLastFrames(leader *simNode, torn ...*simNode) {
 		device := machine.getDisk()
 		machine.setInterceptor(func(operation simdisk.Operation) error {
 			if isLogSync(operation) {
-				if data, _ := disk.ReadBytes(device.Clone().Mount(), operation.Path); strings.Contains(string(data), value) {
+				if data, _ := disk.ReadBytes(device.Clone().Mount(), operation.Path); strings.Contains(string(engine.RemoveSalt(operation.Path, data)), value) {
 					time.Sleep(time.Second)
 				}
 			}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -32,7 +33,7 @@ func (s *simulation) findValue(value string) (paths []string) {
 			content, err := io.ReadAll(file)
 			require.NoError(s.t, err)
 			require.NoError(s.t, file.Close())
-			if bytes.Contains(content, []byte(value)) {
+			if bytes.Contains(engine.RemoveSalt(listed.Path, content), []byte(value)) {
 				paths = append(paths, fmt.Sprint(machine.host, ":", listed.Path))
 			}
 		}
