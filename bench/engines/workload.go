@@ -144,9 +144,10 @@ func (g *generator) makeResult(account, version, shardTime uint64) write {
 
 func getEngineOptions(c config) engine.Options {
 	options := engine.Options{
-		FS: disk.NewOS(), Directory: c.directory, Create: true, Tuning: c.tuning, AllowsRuns: func() bool { return c.variant == "ingest" },
+		FS: disk.NewOS(), Directory: c.directory, Create: true, Tuning: c.tuning,
 		CacheSize: c.cacheSize, RunFilterBudget: c.filterBudget, MemtableBudget: maxFlushRoundSize,
 	}
+	options.Tuning.OmitsRuns = c.variant != "ingest"
 	// A smaller budget would also lower the threshold of a rewrite, which applies to each shard.
 	options.Tuning.BaseLevelSize = c.tuning.BaseLevelFactor * min(c.memtableBudget, c.scaleSize(maxFlushRoundSize))
 	for shard := range int(c.shardCount) {

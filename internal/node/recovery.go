@@ -147,7 +147,6 @@ func (n *Node) createStore(ctx context.Context, identity *nodev1.Identity, reque
 	engineOptions := n.config.buildEngineOptions(n.directory)
 	engineOptions.Create = true
 	engineOptions.AllowsSalts = func() bool { return format.GetVersion(request.Topology) >= engine.SaltFormatVersion }
-	engineOptions.AllowsRuns = func() bool { return format.GetVersion(request.Topology) >= engine.RunFormatVersion }
 	tables, err := engine.Open(engineOptions)
 	if err != nil {
 		return err

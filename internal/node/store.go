@@ -194,7 +194,6 @@ func (s *store) openFiles() (err error) {
 	engineOptions.Congestion, engineOptions.OnFailure, engineOptions.OnCorruption = &s.congestion, s.fail, s.reportDamage
 	engineOptions.OnDamageChange = s.handleDamageChange
 	engineOptions.AllowsSalts = func() bool { return format.GetVersion(s.node.LoadTopology()) >= engine.SaltFormatVersion }
-	engineOptions.AllowsRuns = func() bool { return format.GetVersion(s.node.LoadTopology()) >= engine.RunFormatVersion }
 	for shard := range s.shardCount + 1 {
 		engineOptions.Spans = append(engineOptions.Spans, keyspace.GetSpan(shard, s.shardCount))
 	}

@@ -30,7 +30,7 @@ func runScript(device *simdisk.Disk) (result scriptResult) {
 	result.acknowledged, result.attempted = make([]shardModel, 2), make([]shardModel, 2)
 	result.log = &callbackLog{}
 	options := makeOptions(device, result.log)
-	options.AllowsRuns, options.Tuning.MinValueRunSize = allowRuns, 1
+	options.Tuning.OmitsRuns, options.Tuning.MinValueRunSize = false, 1
 	engine, err := Open(options)
 	if err != nil {
 		return result

@@ -87,7 +87,7 @@ func (p *damageProperty) addReplica(sharesFirstTable bool) {
 		// This is the layout of a node with more than 256 shards, in which compactions copy the runs.
 		tuning.MaxCreatedTableCount = 1
 	}
-	r.options = engine.Options{Directory: "/tables", Create: true, Tuning: tuning, Spans: propertySpans, AllowsSalts: allowSalts, AllowsRuns: func() bool { return true }}
+	r.options = engine.Options{Directory: "/tables", Create: true, Tuning: tuning, Spans: propertySpans, AllowsSalts: func() bool { return true }}
 	p.restartReplica(r)
 	p.t.Cleanup(func() { require.NoError(p.t, r.tables.Close()) })
 	require.NoError(p.t, r.tables.CreateShards(p.t.Context(), []engine.EmptyShard{{Span: propertySpans[0], State: p.getState()}, {Span: propertySpans[1], State: p.getState()}}))
@@ -173,7 +173,7 @@ func (p *damageProperty) damageReplica(r *propertyReplica, record string) {
 	for _, path := range slices.Backward(slices.Sorted(slices.Values(p.listOwnTables(r)))) {
 		data, err := disk.ReadBytes(r.device.Mount(), path)
 		require.NoError(p.t, err)
-		if offset := strings.Index(string(RemoveSalt(path, data)), record[len(record)/2:]); record != "" && offset >= 0 {
+		if offset := strings.Index(string(engine.RemoveSalt(path, data)), record[len(record)/2:]); record != "" && offset >= 0 {
 			require.NoError(p.t, r.device.FlipBit(path, 8*int64(offset)))
 			record = ""
 		} else if p.random.IntN(12) == 0 {

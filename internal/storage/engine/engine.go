@@ -44,8 +44,6 @@ type Options struct {
 	CacheSize int64
 	// RunFilterBudget bounds the memory of the filters of the runs. 0 selects CacheSize.
 	RunFilterBudget int64
-	// AllowsRuns, if not nil, reports whether the cluster's format version has runs. It must not block.
-	AllowsRuns func() bool
 	// AllowsSalts, if not nil, reports whether the cluster's format version has reached SaltFormatVersion. It must not block.
 	AllowsSalts func() bool
 	// MaxOpenTableCount, unless 0, lowers the number of descriptors for the reads of lookups, views and compactions.

@@ -28,7 +28,7 @@ func getTestTuning() Tuning {
 	tuning := GetDefaultTuning()
 	tuning.Level0Depth, tuning.TableSize, tuning.BlockSize = 2, 2<<10, 512
 	tuning.MinExpiredBytes, tuning.RewriteChunkSize, tuning.MinMissCount = 1, 3<<10, 1
-	tuning.BaseLevelFactor, tuning.RunFanIn = 32, 2
+	tuning.BaseLevelFactor, tuning.RunFanIn, tuning.OmitsRuns = 32, 2, true
 	return tuning
 }
 
@@ -76,8 +76,6 @@ func makeResultKey(span keyspace.Span, number int) []byte {
 }
 
 func allowSalts() bool { return true }
-
-func allowRuns() bool { return true }
 
 func makeRecord(version, expiresAt uint64, size int) []byte {
 	value := make([]byte, size)

@@ -3,7 +3,6 @@ package engine
 import (
 	"context"
 	"maps"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -54,8 +53,7 @@ func TestEngine_MatchesModel(t *testing.T) {
 		// Without rewrites, compactions get every expired record.
 		expiredPercent := rapid.SampledFrom([]uint64{20, neverExpiredPercent}).Draw(t, "expiredPercent")
 		// The first flushes may precede the upgrade to a format with runs.
-		var allowsRuns atomic.Bool
-		allowsRuns.Store(rapid.Bool().Draw(t, "allowsRuns"))
+		allowsRuns := rapid.Bool().Draw(t, "allowsRuns")
 		// The smaller budgets leave runs with a narrow filter, or without one.
 		runFilterBudget := rapid.SampledFrom([]int64{1, 300, 1 << 20}).Draw(t, "runFilterBudget")
 		var engine *Engine
@@ -65,7 +63,7 @@ func TestEngine_MatchesModel(t *testing.T) {
 			options := makeOptions(device, log)
 			options.Tuning.ExpiredPercent, options.Tuning.BaseLevelFactor = expiredPercent, 8
 			options.Tuning.MinSeparatedSize, options.Tuning.MinValueRunSize = 180, 1000
-			options.AllowsRuns, options.RunFilterBudget = allowsRuns.Load, runFilterBudget
+			options.Tuning.OmitsRuns, options.RunFilterBudget = !allowsRuns, runFilterBudget
 			var err error
 			engine, err = Open(options)
 			require.NoError(t, err)
@@ -85,10 +83,21 @@ func TestEngine_MatchesModel(t *testing.T) {
 			}
 			require.NoError(t, engine.Flush(context.Background(), requests))
 		}
+		restartEngine := func(t *rapid.T) {
+			if checkView != nil {
+				checkView()
+			}
+			checkView = nil
+			require.Zero(t, engine.GetStats().WALBytes)
+			corruptionCount, failureCount := log.getCounts()
+			require.Zero(t, corruptionCount+failureCount)
+			device.Crash(simdisk.CrashMode(rapid.IntRange(0, 2).Draw(t, "mode")))
+			_ = engine.Close()
+			openEngine()
+		}
 		t.Repeat(map[string]func(*rapid.T){
 			"flush":      flushShards,
 			"flushAgain": flushShards,
-			"upgrade":    func(*rapid.T) { allowsRuns.Store(true) },
 			"install": func(t *rapid.T) {
 				shard := shardGenerator.Draw(t, "shard")
 				empty := shardModel{index: models[shard].index, shardTime: models[shard].shardTime}
@@ -137,17 +146,10 @@ func TestEngine_MatchesModel(t *testing.T) {
 					require.NoError(t, view.Close())
 				}
 			},
-			"restart": func(t *rapid.T) {
-				if checkView != nil {
-					checkView()
-				}
-				checkView = nil
-				require.Zero(t, engine.GetStats().WALBytes)
-				corruptionCount, failureCount := log.getCounts()
-				require.Zero(t, corruptionCount+failureCount)
-				device.Crash(simdisk.CrashMode(rapid.IntRange(0, 2).Draw(t, "mode")))
-				_ = engine.Close()
-				openEngine()
+			"restart": restartEngine,
+			"upgrade": func(t *rapid.T) {
+				allowsRuns = true
+				restartEngine(t)
 			},
 			"": func(t *rapid.T) {
 				for shard, span := range testSpans {

@@ -18,14 +18,13 @@ import (
 )
 
 func TestPurge_RemovesAResultFromBeforeTheUpgradeThatARunHides(t *testing.T) {
-	allowsRuns := false
 	configure := func(options *Options) {
-		options.AllowsRuns, options.Tuning.Compression = func() bool { return allowsRuns }, sstable.NoCompression
+		options.Tuning.OmitsRuns, options.Tuning.Compression = true, sstable.NoCompression
 	}
 	testWithRuns(t, configure, func(t *testing.T, f *runFixture) {
 		f.flushRecords(f.makeResults(0, 10, 1_000_000), 1)
 		oldVersion := f.model.records[string(makeResultKey(f.span, 3))]
-		allowsRuns = true
+		f.upgradeEngine()
 		f.flushRecords(f.makeResults(3, 1, 1_000_000), 1)
 		require.NotEmpty(t, f.findInFiles(oldVersion))
 
@@ -39,9 +38,8 @@ func TestPurge_RemovesAResultFromBeforeTheUpgradeThatARunHides(t *testing.T) {
 // The result that a run hides stands for any version that a compaction copies, such as one whose deletion is in a higher level.
 func TestRewrite_KeepsNoOldVersionAfterACompactionBetweenItsChunks(t *testing.T) {
 	const resultCount = 200
-	allowsRuns := false
 	configure := func(options *Options) {
-		options.AllowsRuns, options.Tuning.Compression = func() bool { return allowsRuns }, sstable.NoCompression
+		options.Tuning.OmitsRuns, options.Tuning.Compression = true, sstable.NoCompression
 		options.Tuning.RewriteChunkSize = 4 << 10
 	}
 	testWithRuns(t, configure, func(t *testing.T, f *runFixture) {
@@ -49,7 +47,7 @@ func TestRewrite_KeepsNoOldVersionAfterACompactionBetweenItsChunks(t *testing.T)
 		keys := slices.Sorted(maps.Keys(f.model.records))
 		lastKey := keys[resultCount-1]
 		oldVersion := f.model.records[lastKey]
-		allowsRuns = true
+		f.upgradeEngine()
 		f.flushRecords(map[string]string{lastKey: string(makeRecord(1<<20, f.model.shardTime+1_000_000, 40))}, 1)
 
 		owner := f.engine.findShard(f.span.StateKey)

@@ -49,9 +49,6 @@ type run struct {
 }
 
 const (
-	// RunFormatVersion is the first format version of a cluster in which a shard may have runs.
-	RunFormatVersion = 5
-
 	runIDOffset   = keyspace.PrefixSize + 1
 	runPrefixSize = runIDOffset + 8
 

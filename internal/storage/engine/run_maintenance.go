@@ -173,7 +173,7 @@ func (e *Engine) replaceDamagedSummaries(owner *shard) {
 }
 
 // searchMainResults sets lacksMainResults of a locked shard with runs of idempotency records, if that has become true.
-// It is for a shard from before RunFormatVersion, or one that a salvage or ForbidGrowth has left without runs.
+// It is for a shard from before format version 5, or one that a salvage or ForbidGrowth has left without runs.
 func (e *Engine) searchMainResults(owner *shard) error {
 	set := e.getRunSet(owner)
 	// LoadState reads the stored result.

@@ -39,7 +39,7 @@ func testWithRuns(t *testing.T, configure func(*Options), test func(t *testing.T
 	synctest.Test(t, func(t *testing.T) {
 		f := &runFixture{t: t, device: simdisk.New(1), span: testSpans[0]}
 		f.options = makeOptions(f.device, &callbackLog{})
-		f.options.AllowsRuns, f.options.MemtableBudget = allowRuns, 1<<20
+		f.options.Tuning.OmitsRuns, f.options.MemtableBudget = false, 1<<20
 		f.options.Tuning.MinValueRunSize, f.options.Tuning.TableSize, f.options.Tuning.Level0Depth = 1, 64<<10, 12
 		if configure != nil {
 			configure(&f.options)
@@ -48,6 +48,12 @@ func testWithRuns(t *testing.T, configure func(*Options), test func(t *testing.T
 		defer func() { _ = f.engine.Close() }()
 		test(t, f)
 	})
+}
+
+// upgradeEngine ends Tuning.OmitsRuns.
+func (f *runFixture) upgradeEngine() {
+	f.options.Tuning.OmitsRuns = false
+	f.restartEngine()
 }
 
 func (f *runFixture) restartEngine() {
@@ -248,8 +254,7 @@ func TestRunFilter_OfSeveralPartsContainsEveryKey(t *testing.T) {
 }
 
 func TestRuns_AreNotWrittenBeforeTheUpgradeAndHideNoEarlierRecord(t *testing.T) {
-	allowsRuns := false
-	configure := func(options *Options) { options.AllowsRuns = func() bool { return allowsRuns } }
+	configure := func(options *Options) { options.Tuning.OmitsRuns = true }
 	testWithRuns(t, configure, func(t *testing.T, f *runFixture) {
 		records := f.makeResults(0, 100, 10_000)
 		maps.Copy(records, f.makeLargeValues(0, 10, 10_000))
@@ -260,7 +265,7 @@ func TestRuns_AreNotWrittenBeforeTheUpgradeAndHideNoEarlierRecord(t *testing.T) 
 		require.False(t, stored.lacksMainResults)
 		require.Empty(t, (*f.engine.runSets.Load())[getLastSlot(f.span)].listRuns())
 
-		allowsRuns = true
+		f.upgradeEngine()
 		f.flushRecords(f.makeResults(50, 100, 1_000_000), 1)
 		f.restartEngine()
 		f.requireModel()

@@ -138,7 +138,7 @@ type recordRouter struct {
 
 // allowsRuns reports whether a shard may get a new run.
 func (e *Engine) allowsRuns(set runSet) bool {
-	return set.lacksMainResults || !set.isEmpty() || e.options.AllowsRuns != nil && e.options.AllowsRuns()
+	return set.lacksMainResults || !set.isEmpty() || !e.tuning.OmitsRuns
 }
 
 func (e *Engine) newRecordRouter(span keyspace.Span, tag uint64) recordRouter {

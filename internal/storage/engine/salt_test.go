@@ -61,7 +61,7 @@ func TestLostWrite_OverAFreedTableIsDetected(t *testing.T) {
 							model.records[string(makeKey(span, int(number)))] = string(makeRecord(version+number, test.expiresAt, test.valueSize))
 						}
 						options := makeOptions(device, &callbackLog{})
-						options.AllowsRuns, options.Tuning.MinValueRunSize = allowRuns, 1
+						options.Tuning.OmitsRuns, options.Tuning.MinValueRunSize = false, 1
 						options.AllowsSalts = func() bool { return allowsSalts }
 						engine, err := Open(options)
 						require.NoError(t, err)

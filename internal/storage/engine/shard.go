@@ -206,7 +206,7 @@ type storedState struct {
 	histogram  *expiryHistogram
 	applied    *nodev1.AppliedState
 	lostRanges []keyRange
-	// lacksMainResults is that of runSet. It needs RunFormatVersion.
+	// lacksMainResults is that of runSet. It exists from format version 5.
 	lacksMainResults bool
 }
 

@@ -58,6 +58,8 @@ type Tuning struct {
 	RunFanIn int
 	// A run takes a data record with a TTL from MinSeparatedSize bytes on, if its flush has MinValueRunSize bytes of such records.
 	MinSeparatedSize, MinValueRunSize int
+	// OmitsRuns writes new shards as format version 4 did. It is for the tests of such tables, and for benchmarks.
+	OmitsRuns bool
 	// SkipsPauses runs maintenance at full speed, which delays the log's syncs. It is for benchmarks that compress time.
 	SkipsPauses bool
 	// MaxCreatedTableCount replaces maxCreatedTableCount, unless it is 0.
