@@ -51,8 +51,10 @@ small replay budget. That gain is given up. It was never measured at the default
 | `POSITIONS` | The position of a shard that was salvaged since | **A second bug:** with an unreadable state, a repair took those tables for complete. A start now ignores the position of a shard with a directory in `salvaged/` |
 | `clock-leads`, `cluster-time` | An earlier lead or time | The boot number rejects one of an earlier boot, and the latest stored time of all nodes counts |
 
-**What remains.** A device that loses the write to a new file shows whatever the file system has freed there, unless it has discarded that. That passes only if it is a table block with the same offset in
-its file and the same length. In a minute of the first script's load on ext4 without `discard`, none of 747 small tables was on the first block of an earlier one. Binding the checksums to the size would not exclude it either. `TestExpectedFailure_LostWriteOverAFreedTableIsDetected` shows the earlier record.
+## Freed blocks
+
+A device that loses the write to a new file shows whatever the file system has freed there, unless it has discarded that. That passes only if it is a table block with the same offset in
+its file and the same length. In a minute of the first script's load on ext4 without `discard`, none of 747 small tables was on the first block of an earlier one. Binding the checksums to the size would not exclude it either. A test that wrote such a table in place read the earlier record.
 
 A later attempt masked each table with a hash of its file name, below Pebble, which has no hook for a block's checksum. It detected that table, and is in commit `9e92c7fa`. It was not kept:
 
@@ -60,7 +62,24 @@ A later attempt masked each table with a hash of its file name, below Pebble, wh
 - The engine's tests of `inspect`, of salvage and of failing compactions failed with it, and their causes were not examined.
 - It needs the store ID in the hash, a record of the first masked file, and a format version. No search of the files would find an erased value, so the checks of a purge would prove nothing.
 
-So a fix exists, and its cost is in the flushes. Left to try: a salt that the staged table draws and that its final name carries, which needs no copy, or a file of digests per sector beside each table.
+**Fix.** Each new table draws a random salt, and its name carries it, so a link needs no copy and the hash no store ID. The file has the table XOR the salt. One wrapper below Pebble adds the salt to the names, and covers
+flushes, compactions, runs, snapshots and the spool of a log tail. A file without a salt in its name is read unchanged, and salts begin at format version 6. The failures of the first attempt did not recur: `inspect` and a salvage use the stored names.
+
+| Option | Verdict |
+|---|---|
+| Salt only the checksum of each block, which keeps the files searchable | Each read is one block, but a compaction writes through a buffer that hides the boundaries. Finding them by trying the checksum would damage a table at each false match |
+| Digests per sector, beside the table or at its end | Not built. They need the identity in the name too, and a second read per block or 0.1% of the tables in memory. One damaged sector of digests fails 128 others |
+| A tag in each sector | Not built. Each read is copied, all offsets shift, and a search still misses the values that cross a sector |
+
+**Cost.** `BenchmarkApplySalt` takes 0.7 µs per block of 16 KiB, once per write and once per read that misses the block cache. The engine keeps one map entry per table. `grep` finds no value in a table, so the
+tests that search the files for an erased value, or for one to damage, call `RemoveSalt` first. A table from before the upgrade has no salt until it is rewritten, which matters only for a write that was already lost.
+
+| Another new file over freed blocks | Result |
+|---|---|
+| `MANIFEST` | **A third bug:** valid records of an earlier MANIFEST that end at the same size won over the intact copy. A start now requires that the valid records of both agree, and otherwise the store is repaired |
+| A backup's snapshot, or a block of a segment | The manifest or the header has its SHA-256, and a header has the archive's ID and its sequence. Read from the code, and unchanged |
+| `topology`, `purge`, `DAMAGE` | An earlier version of the same length passes, as on an old disk. They hold no records. Not tested, and unchanged |
 
 **Tests.** `TestLostWrite_ToATableNeverRestoresAnEarlierOne` loses every range of sectors. `TestRemove_KeepsTheContentOfAnOperatorsHardLink` and the case `lost_write` of
 `TestPositions_DescribeOnlyCompleteTablesOfTheirReplica` cover the other two. The simulation has the fault "lost write", and `TestLostWrites_OfOneDiskChangeNoAnswer` applies it to each kind of file.
+`TestLostWrite_OverAFreedTableIsDetected` writes each range of sectors of another store's table over a table of each origin. The MANIFEST and the spool have a test each.

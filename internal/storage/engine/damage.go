@@ -108,7 +108,7 @@ func (e *Engine) addDamagedTable(owner *shard, name string, cause error) {
 	e.mutex.Unlock()
 	if wakeup.Signal(e.damage.wakeup); isNew {
 		e.suspectState(owner)
-		e.options.Logger.Error("a table is damaged", "shard", owner.span.Shard, "table", name, "error", cause.Error())
+		e.options.Logger.Error("a table is damaged", "shard", owner.span.Shard, "table", e.getStoredName(name), "error", cause.Error())
 	}
 }
 
@@ -144,7 +144,7 @@ func (e *Engine) refreshDamage() {
 	for _, name := range slices.Sorted(maps.Keys(tables)) {
 		span := tables[name].span
 		if bounds, isLive := e.findLiveTable(name, span); isLive {
-			descriptions[span.Shard] = cmp.Or(descriptions[span.Shard], fmt.Sprintf("table %s fails a checksum; it has keys %v", name, bounds))
+			descriptions[span.Shard] = cmp.Or(descriptions[span.Shard], fmt.Sprintf("table %s fails a checksum; it has keys %v", e.getStoredName(name), bounds))
 			liveTables = wire.AppendBytes(wire.AppendBytes(liveTables, []byte(name)), span.StateKey)
 		} else {
 			obsoleteNames = append(obsoleteNames, name)

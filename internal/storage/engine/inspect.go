@@ -76,7 +76,7 @@ func Inspect(fs disk.FS, directory string) (*Report, error) {
 	for level, tables := range levels {
 		for _, table := range tables {
 			entry := TableReport{
-				File:      fs.PathBase(e.getStoredPath(getFileName(table))),
+				File:      e.getStoredName(getFileName(table)),
 				Level:     level,
 				SizeBytes: table.Size,
 				FirstSlot: binary.BigEndian.Uint16(table.Smallest.UserKey),
@@ -108,6 +108,9 @@ func getFileName(table pebble.SSTableInfo) string { return table.BackingSSTNum.S
 func (e *Engine) getStoredPath(name string) string {
 	return e.saltedFS.getStoredPath(e.fs.PathJoin(e.options.Directory, name))
 }
+
+// getStoredName returns the name by which an operator finds a table.
+func (e *Engine) getStoredName(name string) string { return e.fs.PathBase(e.getStoredPath(name)) }
 
 // openTable returns a reader of a table file that bypasses the database and its cache. The reader closes the file.
 func (e *Engine) openTable(name string) (*sstable.Reader, checkedFile, error) {

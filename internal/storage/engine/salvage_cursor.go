@@ -73,7 +73,7 @@ func (c *salvageCursor) advanceKey() error {
 			}
 		}
 		if err != nil {
-			return fmt.Errorf("read %s: %w", getFileName(*table), err)
+			return fmt.Errorf("read %s: %w", c.engine.getStoredName(getFileName(*table)), err)
 		} else if c.key != nil {
 			c.unreadKey = append(append(c.unreadKey[:0], c.key...), 0)
 			return nil

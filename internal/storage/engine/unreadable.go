@@ -94,7 +94,7 @@ func (e *Engine) rereadTable(name string, previous readFailure) {
 	e.mutex.Unlock()
 	if isFailing && !hasFailed {
 		e.suspectState(owner)
-		e.options.Logger.Error("a table is unreadable", "table", name, "error", err)
+		e.options.Logger.Error("a table is unreadable", "table", e.getStoredName(name), "error", err)
 	}
 	if isFailing != hasFailed {
 		wakeup.Signal(e.damage.wakeup)
@@ -137,7 +137,7 @@ func (e *Engine) describeUnreadableTables(descriptions map[uint32]string) {
 			continue
 		}
 		if owner := e.findTableOwner(name); owner != nil && descriptions[owner.span.Shard] == "" {
-			descriptions[owner.span.Shard] = fmt.Sprintf("table %s is unreadable: %v", name, tables[name].err)
+			descriptions[owner.span.Shard] = fmt.Sprintf("table %s is unreadable: %v", e.getStoredName(name), tables[name].err)
 		}
 	}
 }

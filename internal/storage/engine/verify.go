@@ -63,7 +63,7 @@ func (e *Engine) verifyTables(tables []pebble.SSTableInfo, limitRate func(size i
 		if err != nil {
 			return err
 		} else if liveNames[name] {
-			return fmt.Errorf("verify table %s: %w", name, e.recordTableError(owner, table, readErr))
+			return fmt.Errorf("verify table %s: %w", e.getStoredName(name), e.recordTableError(owner, table, readErr))
 		}
 		tables = slices.DeleteFunc(tables, func(table pebble.SSTableInfo) bool { return !liveNames[getFileName(table)] })
 	}
