@@ -46,7 +46,7 @@ type Host interface {
 	GetLogRoom() int64
 	// HasReserveFor reports whether even a full replica can take an entry with data, because reads wait for such entries.
 	HasReserveFor(g *Group, data []byte) bool
-	// GetCompactionProgress is 0 unless flushes wait for compactions. It then grows while those advance.
+	// GetCompactionProgress is 0 unless compactions are behind. It then grows while those advance.
 	GetCompactionProgress() uint64
 	// GetTermStartRoom returns the bytes of committed entries that a full replica may take to reach the start of a term. It is not negative.
 	GetTermStartRoom(g *Group) int64

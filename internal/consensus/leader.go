@@ -38,6 +38,9 @@ type leadership struct {
 
 	// hasThrottledMajority is set if a commit needs a follower that is throttled.
 	hasThrottledMajority bool
+	// hasBackgroundWork is set from MustDelayBackgroundWork until the next tick. pollTicks counts down to the next poll of the followers.
+	hasBackgroundWork bool
+	pollTicks         int
 
 	// The values at the previous tick.
 	tickLastIndex, tickCommit, tickRound uint64
@@ -129,6 +132,7 @@ func (g *Group) tickLeader() (busy bool) {
 		return true
 	}
 	g.rankFollowers()
+	g.tickCompactionPoll()
 	announcement, hasStall := g.newStreamRecord(nil), false
 	for index := range g.members {
 		follower := &g.members[index]

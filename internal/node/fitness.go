@@ -74,6 +74,7 @@ func (w *worker) updateHealth(summary *tickSummary) {
 	w.health.LedDataShardCount.Store(uint32(summary.ledDataShardCount))
 	w.health.FollowsMostShards.Store(2*summary.ledDataShardCount <= len(w.replicas))
 	w.health.IsThrottled.Store(w.isLogThrottled() || w.flusher.total.exceedsPercent(w.flusher.totalLimit, throttledPercent))
+	w.health.HasCompactionDebt.Store(w.GetCompactionProgress() != 0)
 }
 
 // updateMajority finds a follower without a majority, or a worker none of whose replicas has had one for a while, as after a start.

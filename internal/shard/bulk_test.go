@@ -97,6 +97,33 @@ func TestBulkWrite_WaitsForAFollowerThatHasNotAnsweredTheFirstProbe(t *testing.T
 	g.requireResponse(request.Applied)
 }
 
+func TestBulkWrite_WaitsForTheCompactionsOfAnyMemberAndDelaysNoPayment(t *testing.T) {
+	for _, nodeID := range []uint32{1, 3} {
+		for _, hasHung := range []bool{false, true} {
+			g, _ := newLedGroup(t)
+			g.hosts[nodeID].compactionProgress = 1
+			g.submitBulkWrite(0)
+			g.tickLeaderFor(time.Second, connectAll)
+			g.submitOperation("payment")
+			g.runUntilIdle(connectAll)
+			g.requireResponse(request.Applied)
+			g.submitBulkWrite(0)
+			for range 5 {
+				g.hosts[nodeID].compactionProgress++
+				g.tickLeaderFor(10*time.Second, connectAll)
+			}
+			require.Empty(t, g.hosts[1].responses)
+			if hasHung {
+				g.tickLeaderFor(10*time.Second, connectAll)
+			} else {
+				g.hosts[nodeID].compactionProgress = 0
+			}
+			g.tickLeaderFor(time.Second, connectAll)
+			g.requireResponse(request.Applied)
+		}
+	}
+}
+
 func TestBulkWrite_WaitsForAThrottledFollowerWhileItCompacts(t *testing.T) {
 	g, _ := newLedGroup(t)
 	g.hosts[3].isThrottled = true

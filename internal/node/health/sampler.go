@@ -168,14 +168,16 @@ func (s *sampler) compareLatencies() (report latencyReport, peerReports []latenc
 		report.means[kind] = s.latencies[kind].finishSample()
 	}
 	report.means[roundTripLatency], peerReports = s.pinger.finishSample()
-	isThrottled, mayStarve := false, false
+	isThrottled, mayStarve, hasDebt := false, false, false
 	load := ownLoad{coreUtilization: s.sample.coreUtilization, sendRate: s.sample.sendRate, hasBacklog: s.saturation.backlogTime > 0 || s.sample.hasBacklog()}
 	for _, w := range s.Workers {
 		load.loopDelay = max(load.loopDelay, w.loopDelay.finishSample())
 		isThrottled, mayStarve = isThrottled || w.IsThrottled.Load(), mayStarve || w.FollowsMostShards.Load() && w.LedDataShardCount.Load() > 0
+		hasDebt = hasDebt || w.HasCompactionDebt.Load()
 	}
 	s.slowness.addSample(s.sample.duration, describeOutlier(&report, peerReports, load), peerReports)
-	report.means[throttlingLatency] = s.throttling.addSample(s.sample.duration, isThrottled, mayStarve, peerReports)
+	report.means[throttlingLatency] = max(
+		s.throttling.addSample(s.sample.duration, isThrottled, mayStarve, peerReports), s.throttling.addDebtSample(s.sample.duration, hasDebt))
 	reason := cmp.Or(s.slowness.reason, s.throttling.reason)
 	report.means[syncLatency] = max(report.means[syncLatency], s.sample.pendingStall)
 	report.means = s.peaks.addSample(s.sample.duration, report.means)

@@ -37,7 +37,7 @@ const (
 	syncLatency
 	readLatency
 	roundTripLatency
-	// throttlingLatency is the time for which a worker has been unable to propose, for lack of flushes. A throttlingDetector compares it.
+	// throttlingLatency is the time for which a worker has been unable to propose, for lack of flushes, or the compactions have been behind. A throttlingDetector compares it.
 	throttlingLatency
 	latencyKindCount
 )

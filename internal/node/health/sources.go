@@ -22,6 +22,8 @@ type Worker struct {
 	HasShards, KnowsLeader atomic.Bool
 	// IsThrottled is set while a limit that all its replicas share stops proposals. FollowsMostShards is set unless over half of them lead.
 	IsThrottled, FollowsMostShards atomic.Bool
+	// HasCompactionDebt is set while the node's compactions are behind.
+	HasCompactionDebt atomic.Bool
 	// LedDataShardCount omits the metadata group.
 	LedDataShardCount atomic.Uint32
 

@@ -17,8 +17,19 @@ const (
 type throttlingDetector struct {
 	// One of these is 0.
 	throttledTime, normalTime time.Duration
+	// debtTime is how long the compactions have been behind without interruption.
+	debtTime time.Duration
 	// reason is "" unless the node is slow.
 	reason string
+}
+
+// addDebtSample returns a lower bound of the throttlingLatency. Nodes with the same compaction debt are throttled
+// at different times, so each would take the others for faster, and hand them its leaders (journal/compaction-debt.md).
+func (d *throttlingDetector) addDebtSample(duration time.Duration, hasDebt bool) time.Duration {
+	if d.debtTime += min(duration, maxSampleWeight); !hasDebt {
+		d.debtTime = 0
+	}
+	return d.debtTime
 }
 
 // addSample returns the throttlingLatency. mayStarve is set if a worker leads some shards, and follows most.

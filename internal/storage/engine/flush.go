@@ -276,12 +276,12 @@ func getExpiry(key, value []byte, shardTime *shardtime.Time) (expiresAt uint64, 
 	}
 }
 
-// GetCompactionProgress is 0 unless flushes wait for compactions. It then grows while those write.
+// GetCompactionProgress is 0 unless compactions are behind. It then grows while tables are written.
 func (e *Engine) GetCompactionProgress() uint64 {
-	if !e.scheduler.isLevel0Full.Load() {
+	if !e.scheduler.isBehind.Load() || e.scheduler.isIdle.Load() {
 		return 0
 	}
-	return e.fs.tableBytes.Load()
+	return 1 + e.fs.tableBytes.Load()
 }
 
 // WaitForCapacity precedes StageFlush. It waits until level 0 can take another table, and

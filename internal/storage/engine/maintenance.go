@@ -18,8 +18,9 @@ const (
 	maxMaintenanceRetryDelay = 16 * time.Second
 	// obsoleteRefreshInterval bounds the time for which Stats.ObsoleteBytes is too high.
 	obsoleteRefreshInterval = time.Second
-	// At these multiples of Tuning.Level0Depth, maintenance gets a normal priority, and flushes wait.
-	behindDepthFactor, fullDepthFactor = 4, 5
+	// Beyond behindDepthFactor times Tuning.Level0Depth, maintenance gets a normal priority, and bulk writes wait.
+	// The room up to fullDepthFactor, at which flushes wait, is for all other writes. See journal/compaction-debt.md.
+	behindDepthFactor, fullDepthFactor = 2, 5
 )
 
 // scheduler is the pebble.CompactionScheduler and the work queue of

@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/storage/engine"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+)
+
+// runWithSlowCompactions runs test on idle nodes whose compactions of all shards need minutes, so a bulk load outruns them.
+func runWithSlowCompactions(t *testing.T, shardCount int, test func(s *simulation)) {
+	options := newOptions()
+	options.nodeCount, options.replicaCount, options.workerCount, options.shardCount = 5, 5, 1, shardCount
+	options.memtableBudget, options.segmentSize, options.replayBudget, options.retentionBudget = 1<<20, 64<<10, 512<<10, 8<<20
+	// The shards are as large as those of a fleet in that no rewrite replaces their compactions.
+	options.engineTuning = engine.GetDefaultTuning()
+	options.engineTuning.Level0Depth, options.engineTuning.MinTurnSize, options.engineTuning.BaseLevelSize = 4, math.MaxUint64, 1<<30
+	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+		s.stopWorkload()
+		for index, machine := range s.nodes {
+			machine.setInterceptor(func(operation simdisk.Operation) error {
+				if operation.Kind == simdisk.KindSync && strings.HasSuffix(operation.Path, ".sst") && !isStagedFile(operation.Path) {
+					time.Sleep(time.Duration((160_000+24_000*index)/shardCount) * time.Millisecond)
+				}
+				return nil
+			})
+			defer machine.setInterceptor(nil)
+		}
+		test(s)
+	})
+}
+
+// writeRandomValues writes about totalSize bytes to all shards, and returns the number of attempts that were not applied within timeout.
+func (s *simulation) writeRandomValues(totalSize int64, isBulk bool, pause, timeout time.Duration) int64 {
+	const writerCount, valueSize = 4, 8 << 10
+	var writers sync.WaitGroup
+	var appliedCount, failedCount atomic.Int64
+	for writer := range writerCount {
+		writers.Go(func() {
+			value, source := make([]byte, valueSize), rand.NewChaCha8([32]byte{byte(writer)})
+			for ; appliedCount.Load()*valueSize < totalSize; time.Sleep(pause) {
+				_, _ = source.Read(value)
+				request := newPut(s.getKey(1+uint32(source.Uint64()%uint64(s.options.shardCount)), fmt.Sprint(isBulk, source.Uint64())), string(value))
+				request.IsBulk = isBulk
+				if s.sendThroughClient(request, timeout).Outcome == outcomeApplied {
+					appliedCount.Add(1)
+				} else {
+					failedCount.Add(1)
+				}
+			}
+		})
+	}
+	writers.Wait()
+	return failedCount.Load()
+}
+
+func TestBulkLoad_LeavesRoomInLevel0ForThePaymentsThatFollow(t *testing.T) {
+	runWithSlowCompactions(t, 8, func(s *simulation) {
+		s.writeRandomValues(5<<20, true, 20*time.Millisecond, time.Minute)
+		// These add about six tables to each shard before any compaction ends.
+		require.Zero(s.t, s.writeRandomValues(1<<20, false, 50*time.Millisecond, time.Second), "refused payments")
+	})
+}
+
+// The nodes' compactions end at different times, so each is throttled while most others are not.
+func TestCompactionDebt_OfAllNodesMovesNoLeader(t *testing.T) {
+	runWithSlowCompactions(t, 20, func(s *simulation) {
+		s.setSaturated(true)
+		s.waitUntilArranged(false)
+		s.waitUntilBalanced()
+		transferCount := s.sumCounter("leadership_transfers")
+		s.writeRandomValues(12<<20, false, 20*time.Millisecond, time.Minute)
+		require.Zero(s.t, s.sumCounter("leadership_transfers")-transferCount, "transfers")
+	})
+}
