@@ -29,8 +29,19 @@ status: current
 
 **Tests.** `TestFailedFlushes_OfNineShardsStopNoOtherShard` and `TestRecordFlushFailure_EndsTheLagAndKeepsTheEntries`. The check's script now completes its 3,000 puts on a real process.
 
-**What remains.** `test/repro/hanging_flushes_throttle_node.py` delays nine syncs with strace. Another shard then stopped after 82 of 512 puts, and with eight it took all. The ninth flush gets no overdue slot, so its job never ends.
-More slots would leave a thread per replica waiting on a disk that hangs entirely, and were not tried.
+## Nine hanging flushes stopped the node
+
+A script delayed nine syncs with strace. Another shard then stopped after 82 of 512 puts, and with eight it took all.
+
+**Cause.** The ninth flush got no overdue slot, so its job never ended. Nine old shards also counted as a lag of all flushes.
+
+**Fix.** The slots are deleted: a replica has one flush at a time, which is the bound. An overdue flush counts as failed for the log once any later table of the node has been written within 500 ms, because the disk is then not slow for all.
+
+**Rejected.** Counting every overdue flush as failed, for the reason above. Releasing the slots at a later timely table: nine hanging flushes in a row would still block the job that could write one.
+
+**Cost.** A job still waits 500 ms for each hanging table, once. On a disk whose tables all hang, each replica can leave a thread and a descriptor waiting, instead of eight per worker.
+
+**Test.** `TestHangingFlushes_OfManyShardsStopNoOtherShard` replaces the script, which named the staged files and so cannot know their salts.
 
 ## One stalled shard stopped the node in an extended segment
 

@@ -57,6 +57,8 @@ type flushState struct {
 	isHeld bool
 	// isStalled is set from the end of a job in which the flush failed or was overdue, until it succeeds.
 	isStalled bool
+	// timelyTableCount is that of the store when isStalled was set.
+	timelyTableCount uint64
 }
 
 // flusher decides when a worker's replicas flush, and which must stop taking entries.
@@ -75,9 +77,8 @@ type flusher struct {
 	// logBytes is the log's growth so far, of which delayedBytes do not count for the turns yet.
 	logBytes, delayedBytes uint64
 
-	// running is set while a job runs. Its overdue flushes outlast it, and each holds one of overdueSlots.
+	// running is set while a job runs. Its overdue flushes outlast it.
 	running, hasLargeShard bool
-	overdueSlots           chan struct{}
 	// isLate is set while the flushes are behind, or a job has delayed a whole turn. Jobs read it.
 	isLate atomic.Bool
 	// problem is what this worker has last reported to the health monitor, or nil.
@@ -90,7 +91,6 @@ func (f *flusher) initialize(config *Config) {
 	f.shardLimit = usage{min(f.totalLimit.memtable/2, 3*maxMemtableSize), f.totalLimit.log / 3}
 	f.shardTrigger = usage{f.shardLimit.memtable / 3, f.shardLimit.log / 3}
 	f.phaseBytes = uint64(config.LogReplayBudget) * 2 / 3 / phaseCount
-	f.overdueSlots = make(chan struct{}, maxOverdueFlushCount)
 }
 
 func (f *flusher) updateUsage(hosted *hostedReplica) {
@@ -241,6 +241,21 @@ func (w *worker) endFlushJob() {
 	for _, hosted := range w.replicas {
 		if state := &hosted.flush; state.request != nil && !state.isStalled {
 			state.isStalled, f.stalled = true, f.stalled.add(state.usage)
+			state.timelyTableCount = w.store.timelyTableCount.Load()
+		}
+	}
+}
+
+// reportHangingFlushes counts an overdue flush as failed once a later table has been written in time.
+// The disk is then not slow for all shards, so slower appends would not help that flush.
+func (w *worker) reportHangingFlushes() {
+	if w.flusher.stalled == (usage{}) {
+		return
+	}
+	timelyTableCount := w.store.timelyTableCount.Load()
+	for _, hosted := range w.replicas {
+		if state := &hosted.flush; state.isStalled && state.timelyTableCount < timelyTableCount {
+			w.store.log.RecordFlushFailure(hosted.GetShard())
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 
 // A flush job runs outside the worker. It writes one table after the other, and ingests them in batches.
 // A shard whose table fails or is overdue leaves its batch, so that the worker's other shards go on flushing.
+// A replica has one flush at a time, which bounds the overdue ones.
 
 const (
 	// maxParallelFlushCount bounds the concurrent batches of a worker whose flushes have fallen behind.
@@ -22,8 +23,6 @@ const (
 	// maxIngestDelay ends an ingestion's share of a batch. Only an ingestion frees memtables, so on a slow disk
 	// a whole batch would throttle the worker for longer than writes wait. See journal/slow-shared-disk.md.
 	maxIngestDelay = 250 * time.Millisecond
-	// maxOverdueFlushCount bounds the threads that a worker leaves waiting for a disk that is slow for all shards.
-	maxOverdueFlushCount = 8
 )
 
 // shardFlush is one replica's part of a flush job. Only the worker's goroutine uses hosted.
@@ -87,7 +86,7 @@ func (w *worker) writeBatch(batch []*shardFlush) {
 
 // stageTable reports whether the caller must ingest the table. Otherwise the flush has failed, or will end by itself.
 func (w *worker) stageTable(flush *shardFlush) (isStaged bool) {
-	s, slots := w.store, w.flusher.overdueSlots
+	s := w.store
 	result, overdue := make(chan bool), make(chan struct{})
 	if !s.startJob(func() {
 		w.setFlushPriority(flush)
@@ -101,7 +100,6 @@ func (w *worker) stageTable(flush *shardFlush) (isStaged bool) {
 			if err == nil {
 				w.ingestTables(flush)
 			}
-			<-slots
 		}
 	}) {
 		w.reportFlushes(errStoreClosed, flush)
@@ -109,12 +107,10 @@ func (w *worker) stageTable(flush *shardFlush) (isStaged bool) {
 	}
 	select {
 	case isStaged = <-result:
-		return isStaged
+		if isStaged {
+			s.timelyTableCount.Add(1)
+		}
 	case <-time.After(tableTimeout):
-	}
-	select {
-	case isStaged = <-result:
-	case slots <- struct{}{}:
 		close(overdue)
 	}
 	return isStaged

@@ -80,6 +80,8 @@ type store struct {
 	stopping, leadsMetadata atomic.Bool
 	// followerLagEnd is the elapsed time until which the node reports a lagging follower.
 	followerLagEnd atomic.Int64
+	// timelyTableCount counts the flushes that have written their tables within tableTimeout.
+	timelyTableCount atomic.Uint64
 	// hasServed is set once any replica has caught up.
 	hasServed  atomic.Bool
 	congestion disk.Congestion

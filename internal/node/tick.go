@@ -52,6 +52,7 @@ func (w *worker) handleTick() (isBusy bool) {
 	}
 	w.limitCatchUpCaches(summary.retainingCount)
 	w.memtableBytes.Store(w.flusher.total.memtable)
+	w.reportHangingFlushes()
 	w.startFlush(summary.dueShards)
 	return summary.isBusy
 }

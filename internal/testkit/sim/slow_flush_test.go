@@ -148,3 +148,39 @@ func TestFailedFlushes_OfNineShardsStopNoOtherShard(t *testing.T) {
 		require.Subset(s.t, machine.requireStatus().PinningShardIds, []uint32{1, 2, 3, 4, 5, 6, 7, 8, 9})
 	})
 }
+
+func TestHangingFlushes_OfManyShardsStopNoOtherShard(t *testing.T) {
+	for _, workerCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(workerCount), func(t *testing.T) {
+			const hangingCount, valueSize = 12, 32 << 10
+			options := newOptions()
+			options.nodeCount, options.replicaCount, options.workerCount, options.shardCount = 1, 1, workerCount, hangingCount+1
+			options.memtableBudget, options.segmentSize, options.replayBudget, options.retentionBudget = 32<<20, 1<<20, 16<<20, 16<<20
+			options.checksLogBudgets = true
+			runScenario(t, options, func(s *simulation, machine *simNode, _ []*simNode) {
+				s.stopWorkload()
+				fault, endFault := context.WithCancel(s.ctx)
+				defer endFault()
+				machine.interceptLargeTables(func() error {
+					<-fault.Done()
+					return nil
+				})
+				random := rand.NewChaCha8([32]byte{})
+				putValue := func(shard uint32, size int) {
+					value := make([]byte, size)
+					_, _ = random.Read(value)
+					// A job waits 500 ms for each of these tables, once.
+					response := s.sendThroughClient(newPut(s.getKey(shard, "key"), string(value)), 10*time.Second)
+					require.Equal(s.t, outcomeApplied, response.Outcome, "shard %d: %v", shard, response)
+				}
+				for shard := range uint32(hangingCount) {
+					putValue(1+shard, 300<<10)
+				}
+				for range 2 * options.replayBudget / valueSize {
+					putValue(hangingCount+1, valueSize)
+				}
+				require.GreaterOrEqual(s.t, len(machine.requireStatus().PinningShardIds), hangingCount)
+			})
+		})
+	}
+}
