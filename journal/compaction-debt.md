@@ -1,0 +1,37 @@
+---
+kind: bug
+area: overload
+status: current
+---
+# A bulk load left its compactions to the payments
+
+**Found by** the [run on 45 machines](fleet-at-its-limits.md#what-stands-in-the-way): after a preload, `services` had 1.3 million errors in 85 s, and throttled nodes handed over 3,100 leaders.
+
+**Cause.** Bulk writes waited only for a throttled replica, and so stopped at the same depth of level 0 as every other write. A load that outruns the compactions ends at that depth, and the next flush of the payments stalls.
+
+**Fix.** Bulk writes wait while any member has over 24 tables of a shard in level 0, where compactions already take no pause. Flushes still wait at 60. While bulk writes arrive, the leader sends a heartbeat every 200 ms,
+whose response already had the field for the progress of compactions. Compactions get a normal priority at the same depth instead of 48, because a bulk load would otherwise wait for starved threads.
+
+| Option | Verdict |
+|---|---|
+| A flag in the transport's frames | All eight bits are taken, and it could not tell a hung compaction from a slow one |
+| Followers report each change | A lost report needs the poll anyway |
+| Limit only the leader's own level 0 | A copyset with one leader has four other disks |
+| Return to a stall at 36 tables | The load ends at that stall too |
+
+## Leaders
+
+Nodes with the same debt are throttled at different times, because each resumes when one of its compactions ends. Both rules that move a throttled leader took the others for faster.
+A peer now counts as throttled for the slowness detector while its compactions are behind. A leader with that debt polls its followers, and does not yield to those that share it. A node whose peers keep up still hands over.
+
+| Simulation of five nodes with slow compactions | Before | After |
+|---|---|---|
+| Refused attempts of 128 payments after a bulk load | 60 | 0 |
+| Transfers of 20 leaders under an overload of ordinary writes | 255, with a third more writes | 0. With only the detector's rule and the poll, 84. With only the leader's rule, 121 |
+
+**Wrong guess.** My first simulations moved no leader, because their copyset had one leader. Only a spread one shows it. Small shards also hid the debt, because rewrites replace their compactions.
+
+**Cost.** A bulk load that outruns the compactions now runs at their rate, and each of them merges fewer tables. In a simulation that charges a fixed time per output table, which is the worst case, it took 200 s instead of 63.
+The fleet has not run this.
+
+**Tests.** `TestBulkLoad_LeavesRoomInLevel0ForThePaymentsThatFollow`, `TestCompactionDebt_OfAllNodesMovesNoLeader` and `TestBulkWrite_WaitsForTheCompactionsOfAnyMemberAndDelaysNoPayment`.
