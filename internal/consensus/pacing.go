@@ -72,9 +72,9 @@ func (g *Group) tickCompactionPoll() {
 	}
 }
 
-// sharesCompactionDebt reports whether the compactions of both a leader and its follower are behind. The same load throttles either soon.
+// sharesCompactionDebt reports whether the compactions of both a throttled leader and its follower are behind. The same load throttles either soon.
 func (g *Group) sharesCompactionDebt(follower *member) bool {
-	return follower.pacing.compactionProgress != 0 && g.host.GetCompactionProgress() != 0
+	return follower.pacing.compactionProgress != 0 && g.host.GetCompactionProgress() != 0 && g.host.IsThrottled(g)
 }
 
 // MustDelayBackgroundWork reports whether a leader is throttled, or has a member that must catch up first.

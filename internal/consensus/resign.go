@@ -106,7 +106,7 @@ func (g *Group) reachesIdleMajority(follower *member, round uint64) bool {
 func (g *Group) isIdleVoter(voter *member, round uint64) bool {
 	isCatchingUp := voter.receivesSnapshot || voter.Next <= g.log.truncatedIndex || voter.Match != voter.checkedMatch && voter.Match < g.hardState.Commit
 	lacksSpace := g.space.lacksSpace && voter.link.GetFlags()&transport.FlagLowOnSpace != 0
-	return voter.confirmedRound >= round && !voter.throttled && !isCatchingUp && !lacksSpace
+	return voter.confirmedRound >= round && !voter.throttled && !isCatchingUp && !lacksSpace && !g.sharesCompactionDebt(voter)
 }
 
 // resignStalledLeadership follows a transfer that has failed. Unlike resignLeadership, it does not wait for the disk.
