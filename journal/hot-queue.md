@@ -37,7 +37,7 @@ With a stopped majority in the shared account's copyset and 60,000 transactions/
   and one of 50 ms gave 71 and 96% at a p99 of 234 and 125 ms, in one run each. A profile of a concentrated leader has no function above 4%.
 - **Other keys' p99** is 2.7 to 5.6 times the normal one. With spread leaders, the steps from other homes still fill a worker's cycles.
 - **On shared cores the controller concentrates the leaders at the normal rate,** and spreading them under the overload takes 2 to 6 s at about a third of the goodput, with 2,000 to 8,000 unknown outcomes, with or without the queue.
-- **Two equally busy accounts** have no hot slot, and three quarters of the other transfers were shed. The protocol names one slot. See `TestExpectedFailure_OneOfTwoEquallyBusySlotsBecomesHot`.
+- **Two equally busy accounts** have no hot slot, and three quarters of the other transfers were shed. The protocol named one slot, and [now names several](several-hot-slots.md).
 
 ## What failed
 

@@ -70,6 +70,28 @@ type growth struct {
 	riseCount          int
 	// risenAt is the duration at the latest rise.
 	risenAt time.Duration
+	// longestSample is the duration of the longest stall, because that is one sample.
+	longestSample time.Duration
+	// adoptedAge is 0, or the age of another Controller's growth that this one continues.
+	adoptedAge time.Duration
+}
+
+func (g *growth) addSample(ended period) {
+	if g.duration == 0 && g.adoptedAge > 0 {
+		// The first requests have waited behind those of the other Controller, which is no stall.
+		g.adoptedAge += ended.duration
+	}
+	g.addPeriod(ended)
+	g.longestSample = max(g.longestSample, ended.duration)
+}
+
+// getAge omits the longest stall.
+func (g *growth) getAge() time.Duration { return g.adoptedAge + g.duration - g.longestSample }
+
+// isLastingSlowdown reports whether the growth has taken allowedDelay, and needs twice as long to drain at its own rate.
+func (g *growth) isLastingSlowdown(allowedDelay time.Duration) bool {
+	rate := float64(g.servedCount) / max(g.duration-g.longestSample, updateInterval).Seconds()
+	return g.getAge() > allowedDelay && g.peak.getCount(rate) > 2*rate*allowedDelay.Seconds()
 }
 
 // detector applies the one rule of admission: a node is overloaded if its backlog keeps growing while it is not stalled,
@@ -77,7 +99,7 @@ type growth struct {
 //
 //   - A pause, a burst and a closed loop start at their highest backlog, and so do not keep growing. The largest burst does not count.
 //   - A node that has become slower can regain its usual rate at any moment. So the backlog is measured at
-//     that rate, and may reach half of the shortest timeout.
+//     that rate, and may reach half of the shortest timeout. After that time in the slowdown, it may not exceed the whole timeout at the slow rate.
 //   - No recovery drains a surge, or serves a lost request, so those may only add minOverloadDelay.
 //
 // The zero value is usable. It is not concurrent.
@@ -99,7 +121,7 @@ func (d *detector) restartGrowth(start depth) { d.growth = growth{start: start, 
 // addSample takes a period that does not end in a stall, and the depth at its end. baseLatency is that without a queue.
 func (d *detector) addSample(ended period, current depth, baseLatency time.Duration) (isOverloaded bool) {
 	g := &d.growth
-	g.addPeriod(ended)
+	g.addSample(ended)
 	total, rate := depth{current.requestCount + g.lostCount, current.socketDelay}, max(d.getDrainRate(), 1)
 	rise, allowedDelay := total.subtractDepth(g.peak), min(max(g.minTimeout/2, minOverloadDelay), maxOverloadDelay)
 	hasRisen := rise.getCount(rate) > g.peak.getCount(rate)/marginDivisor
@@ -120,12 +142,13 @@ func (d *detector) addSample(ended period, current depth, baseLatency time.Durat
 		d.restartGrowth(current)
 		return false
 	}
+	isLastingSlowdown := g.isLastingSlowdown(allowedDelay)
 	usualCount := d.usualRate*seconds + d.missingCount
 	isSurge := arrivalCount > surgeFactor*usualCount+2*math.Sqrt(usualCount)
 	if isSurge || float64(g.lostCount) > rate*minOverloadDelay.Seconds() {
 		allowedDelay = min(allowedDelay, time.Duration(g.start.getCount(rate)/rate*float64(time.Second))+minOverloadDelay)
 	}
-	return hasRisen && g.riseCount >= lastingRiseCount && g.peak.getCount(rate)-g.burst.getCount(rate) > rate*allowedDelay.Seconds()
+	return hasRisen && g.riseCount >= lastingRiseCount && (isLastingSlowdown || g.peak.getCount(rate)-g.burst.getCount(rate) > rate*allowedDelay.Seconds())
 }
 
 func (d *detector) recordUsualArrivals(arrivalCount, seconds float64) {

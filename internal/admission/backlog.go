@@ -9,7 +9,10 @@ const (
 	// maxRequestDelay bounds the effect of one client's wrong clock, and stands for a missing timeout.
 	maxRequestDelay = time.Minute
 	// stallUpdateCount updates without a result for a shard, but with results for others, mark that shard as stalled.
-	stallUpdateCount = 4
+	// If the other shards have their results in batches, it takes stallGapFactor times the mean gap between those.
+	stallUpdateCount, stallGapFactor = 4, 2
+	// maxGapUpdateCount bounds the effect of one shard's recovery on that mean.
+	maxGapUpdateCount = 40
 	// baseLatencyDivisor is the ratio of the elapsed time to the rise of the lowest latency, which so follows a slower disk or network.
 	baseLatencyDivisor = 100
 	// rateSampleCount is about the number of samples that backlog.servedRate covers.
@@ -19,8 +22,12 @@ const (
 // shardLoad counts a shard's admitted requests without a result.
 type shardLoad struct {
 	requestCount int32
-	// idleUpdateCount counts the updates since the shard last had a result or no request, up to stallUpdateCount.
+	// idleUpdateCount counts the updates since the shard last had a result or no request, up to stallGapFactor times maxGapUpdateCount.
 	idleUpdateCount uint8
+	// isStalled lasts until the shard's next result, or until it has no request.
+	isStalled bool
+	// hasResult is set from a result until the next update, so that each shard counts once in backlog.gapSum.
+	hasResult bool
 }
 
 // backlog counts a node's reads, or its writes, wherever they wait: in its sockets, its workers, its log or other shards.
@@ -31,6 +38,9 @@ type backlog struct {
 	// shards is indexed by shard ID.
 	shards                    []shardLoad
 	requestCount, activeCount int
+	// meanGap is a moving average of idleUpdateCount at a shard's result. gapSum and gapCount are sums since the last update.
+	meanGap          float64
+	gapSum, gapCount int
 	// current is the period since the detector's last sample. readCount and transitDelay are sums since the last update.
 	current      period
 	readCount    int
@@ -67,7 +77,7 @@ func (b *backlog) addRequests(shard uint32, count int) {
 	if load.requestCount += int32(count); load.requestCount < 0 {
 		panic("admission: a result for a shard without an admitted request")
 	}
-	if b.requestCount += count; load.idleUpdateCount < stallUpdateCount {
+	if b.requestCount += count; !load.isStalled {
 		b.activeCount += count
 	}
 }
@@ -76,16 +86,18 @@ func (b *backlog) addRequests(shard uint32, count int) {
 func (b *backlog) recordResult(shard uint32, result Result, latency time.Duration) {
 	b.addRequests(shard, -1)
 	load := &b.shards[shard]
-	isStalled := load.idleUpdateCount >= stallUpdateCount
 	switch {
 	case result == ResultServed:
-		if isStalled {
+		if load.isStalled {
 			b.activeCount += int(load.requestCount)
 		}
-		load.idleUpdateCount = 0
+		if !load.hasResult {
+			b.gapSum, b.gapCount = b.gapSum+min(int(load.idleUpdateCount), maxGapUpdateCount), b.gapCount+1
+		}
+		load.idleUpdateCount, load.isStalled, load.hasResult = 0, false, true
 		b.current.servedCount++
 		b.baseLatency = min(cmp.Or(b.baseLatency, maxRequestDelay), max(latency, 1))
-	case result == ResultRefused && !isStalled:
+	case result == ResultRefused && !load.isStalled:
 		b.current.lostCount++
 	}
 }
@@ -113,16 +125,22 @@ func (b *backlog) finishInterval(duration time.Duration, hasCredits bool) (isOve
 	return isOverloaded
 }
 
+// markStalledShards compares each shard with the others. Behind a slow participant all have long gaps, and are a queue.
 func (b *backlog) markStalledShards(hasResults bool) {
-	b.activeCount = 0
+	if b.gapCount > 0 {
+		b.meanGap += (float64(b.gapSum)/float64(b.gapCount) - b.meanGap) / rateSampleCount
+	}
+	b.activeCount, b.gapSum, b.gapCount = 0, 0, 0
+	stalledIdleCount := max(stallUpdateCount, uint8(stallGapFactor*b.meanGap))
 	for index := range b.shards {
 		load := &b.shards[index]
-		if load.requestCount == 0 {
-			load.idleUpdateCount = 0
+		if load.hasResult = false; load.requestCount == 0 {
+			load.idleUpdateCount, load.isStalled = 0, false
 		} else if hasResults {
-			load.idleUpdateCount = min(load.idleUpdateCount+1, stallUpdateCount)
+			load.idleUpdateCount = min(load.idleUpdateCount+1, stallGapFactor*maxGapUpdateCount)
+			load.isStalled = load.isStalled || load.idleUpdateCount >= stalledIdleCount
 		}
-		if load.idleUpdateCount < stallUpdateCount {
+		if !load.isStalled {
 			b.activeCount += int(load.requestCount)
 		}
 	}

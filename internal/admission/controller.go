@@ -242,10 +242,13 @@ func (c *Controller) hasQueueEnded() bool {
 // adoptWrites takes over share of source's writes, whose queue would otherwise seem the base latency, and whose usual rate a surge.
 func (c *Controller) adoptWrites(source *Controller, share float64) {
 	source.mutex.Lock()
-	updatedAt, baseLatency, usualRate := source.updatedAt, source.writes.baseLatency, source.writes.detector.usualRate
+	updatedAt, baseLatency := source.updatedAt, source.writes.baseLatency
+	adopted := detector{usualRate: share * source.writes.detector.usualRate, growth: growth{adoptedAge: source.writes.detector.growth.getAge()}}
+	adopted.growth.addTimeout(source.writes.detector.growth.minTimeout)
+	adopted.growth.addTimeout(source.writes.current.minTimeout)
 	source.mutex.Unlock()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.updatedAt = max(c.updatedAt, updatedAt)
-	c.writes.baseLatency, c.writes.current, c.writes.detector = baseLatency, period{}, detector{usualRate: share * usualRate}
+	c.writes.baseLatency, c.writes.current, c.writes.detector = baseLatency, period{}, adopted
 }

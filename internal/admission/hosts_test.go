@@ -367,13 +367,23 @@ func TestController_BoundsTheLatencyOfAMildOverload(t *testing.T) {
 	}
 }
 
-// Behind a slow participant, each shard has its results in one batch per 600 ms, and so counts as stalled for most of the time.
-// See journal/slow-shards-count-as-stalled.md.
-func TestExpectedFailure_SlowShardsGetNoCreditsBeforeTheirRequestsTimeOut(t *testing.T) {
+// Behind a slow participant, each shard has its results in one batch per 600 ms.
+func TestController_GivesSlowShardsCreditsBeforeTheirRequestsTimeOut(t *testing.T) {
+	require.Zero(t, countTimeoutsBeforeCredits(func(ms, shard int) bool { return ms%600 == 20*shard }))
+}
+
+// While leaders move, a worker's cycle can take 1 s. Each cycle is one sample. See journal/slow-shards-count-as-stalled.md.
+func TestExpectedFailure_LongCyclesGetNoCreditsBeforeTheirRequestsTimeOut(t *testing.T) {
+	timeoutCount := countTimeoutsBeforeCredits(func(ms, _ int) bool { return ms%1000 == 0 })
+	require.Positive(t, timeoutCount, "expected timeouts while the issue exists; if credits now precede them, require 0")
+}
+
+// countTimeoutsBeforeCredits serves every request at once for 15 s, and then 20 of a shard whenever hasBatch is true.
+func countTimeoutsBeforeCredits(hasBatch func(ms, shard int) bool) (timeoutCount int) {
 	const shardCount, arrivalsPerMs, timeout = 30, 5, 2 * time.Second
 	var controller Controller
 	var admittedAt [shardCount][]time.Duration
-	client, timeoutCount := new(Client), 0
+	client := new(Client)
 	for ms := 0; ms < 25_000 && !controller.HasCredits(); ms++ {
 		now := time.Hour + time.Duration(ms)*time.Millisecond
 		for shard, queue := range admittedAt {
@@ -384,7 +394,7 @@ func TestExpectedFailure_SlowShardsGetNoCreditsBeforeTheirRequestsTimeOut(t *tes
 			servedCount := 0
 			if ms < 15_000 {
 				servedCount = len(queue)
-			} else if ms%600 == 20*shard {
+			} else if hasBatch(ms, shard) {
 				servedCount = 20
 			}
 			for ; len(queue) > 0 && (servedCount > 0 || now-queue[0] > timeout); queue, servedCount = queue[1:], servedCount-1 {
@@ -397,5 +407,21 @@ func TestExpectedFailure_SlowShardsGetNoCreditsBeforeTheirRequestsTimeOut(t *tes
 			admittedAt[shard] = queue
 		}
 	}
-	require.Positive(t, timeoutCount, "expected timeouts while the issue exists; if credits now precede them, require 0")
+	return timeoutCount
+}
+
+// The slow shard's backlog grows without a limit, but is no queue of the node.
+func TestController_RefusesNothingBecauseOfOneSlowShard(t *testing.T) {
+	var controller Controller
+	slow, healthy := Request{Client: new(Client), Timeout: 2 * time.Second}, Request{Client: new(Client), Timeout: 2 * time.Second}
+	for ms := range 20_000 {
+		now := time.Hour + time.Duration(ms)*time.Millisecond
+		healthy.Shard = uint32(1 + ms%30)
+		require.True(t, controller.AdmitRequest(healthy, now) && controller.AdmitRequest(slow, now))
+		controller.FinishRequest(healthy, ResultServed, now, now)
+		if ms < 15_000 || ms%2000 == 0 {
+			controller.FinishRequest(slow, ResultServed, now, now)
+		}
+	}
+	require.False(t, controller.HasCredits())
 }

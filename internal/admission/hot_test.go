@@ -31,18 +31,61 @@ func TestHotSlot_FollowsTheSlotWithMostWaitingWrites(t *testing.T) {
 			first, last := uint16(100+rand.N(60_000)), uint16(100+rand.N(60_000))
 			hot.RecordWrite(slices.Values([]uint16{first, slot, first, last}), latency, &others)
 		}
-		slot, isHot := hot.GetSlot()
-		require.Equal(t, step.isHotExpected, isHot && slot == step.slot, "%+v", step)
+		require.Equal(t, step.isHotExpected, slices.Equal(hot.GetSlots(), []uint32{uint32(step.slot)}), "%+v", step)
 	}
 }
 
-// Two busy accounts share the window of all other keys, whose writes clients then shed too.
-func TestExpectedFailure_OneOfTwoEquallyBusySlotsBecomesHot(t *testing.T) {
+// recordSamples fills one selection. Each write has a slot of its own, and the next one of busySlots.
+func recordSamples(hot *HotSlot, others *Controller, busySlots ...uint16) {
+	for index := range hotSampleCount {
+		hot.RecordWrite(slices.Values([]uint16{busySlots[index%len(busySlots)], uint16(100 + index)}), hotSampleLatency, others)
+	}
+}
+
+func TestHotSlot_IncludesAllEquallyBusySlots(t *testing.T) {
+	for _, expected := range [][]uint32{{0, 1}, {0, 1, 2}, {0, 1, 2, 3, 4, 5, 6, 7}} {
+		var hot HotSlot
+		recordSamples(&hot, new(Controller), []uint16{0, 1, 2, 3, 4, 5, 6, 7}[:len(expected)]...)
+		require.ElementsMatch(t, expected, hot.GetSlots())
+	}
+}
+
+func TestHotSlot_ExcludesAFarLessBusySlot(t *testing.T) {
+	var hot HotSlot
+	for range 2 {
+		recordSamples(&hot, new(Controller), 1, 1, 1, 1, 1, 1, 1, 2)
+		require.Equal(t, []uint32{1}, hot.GetSlots())
+	}
+}
+
+func TestHotSlot_AddsTheSlotThatOverloadsTheOtherWrites(t *testing.T) {
 	var hot HotSlot
 	var others Controller
-	for index := range uint16(10 * hotSampleCount) {
-		hot.RecordWrite(slices.Values([]uint16{index % 2, 100 + index}), hotSampleLatency, &others)
+	recordSamples(&hot, &others, 1)
+	recordSamples(&hot, &others, 1, 1, 2)
+	require.Equal(t, []uint32{1}, hot.GetSlots())
+	others.credits.setWindow(1, 0)
+	recordSamples(&hot, &others, 1, 1, 2)
+	require.Equal(t, []uint32{1, 2}, hot.GetSlots())
+}
+
+func TestHotSlot_KeepsABoundedNumberOfSlotsWhileClientsShedThem(t *testing.T) {
+	var hot HotSlot
+	hot.Controller.AdmitRequest(Request{Client: new(Client)}, 0)
+	hot.Controller.credits.setWindow(1, 0)
+	for slot := range uint16(2 * maxHotSlotCount) {
+		recordSamples(&hot, new(Controller), slot)
 	}
-	_, isHot := hot.GetSlot()
-	require.False(t, isHot, "the issue is fixed: make this an ordinary test")
+	require.Len(t, hot.GetSlots(), maxHotSlotCount)
+}
+
+// These accounts share the window of all other keys, whose writes clients then shed too.
+func TestExpectedFailure_TwentyEquallyBusySlotsBecomeHot(t *testing.T) {
+	var hot HotSlot
+	var busySlots []uint16
+	for slot := range uint16(20) {
+		busySlots = append(busySlots, slot)
+	}
+	recordSamples(&hot, new(Controller), busySlots...)
+	require.Less(t, len(hot.GetSlots()), len(busySlots), "the issue is fixed: make this an ordinary test")
 }

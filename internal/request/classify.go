@@ -120,9 +120,11 @@ func ListSlots(request *onelogv1.Request) iter.Seq[uint16] {
 	}
 }
 
-// HasSlot reports whether any operation of request has a key in slot.
-func HasSlot(request *onelogv1.Request, slot uint16) bool {
-	return slices.ContainsFunc(request.Operations, func(operation *onelogv1.Operation) bool { return keyspace.GetSlot(operation.Key) == slot })
+// HasSlot reports whether any operation of request has a key in one of slots.
+func HasSlot(request *onelogv1.Request, slots []uint32) bool {
+	return len(slots) > 0 && slices.ContainsFunc(request.Operations, func(operation *onelogv1.Operation) bool {
+		return slices.Contains(slots, uint32(keyspace.GetSlot(operation.Key)))
+	})
 }
 
 // IsTransient reports whether response is an error that a retry can resolve.

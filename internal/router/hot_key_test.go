@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
@@ -97,6 +98,36 @@ func TestDo_ServesOtherKeysOfTheShardOfAHotKey(t *testing.T) {
 	})
 }
 
+func TestDo_ServesOtherKeysBesideSeveralHotKeys(t *testing.T) {
+	for _, hotKeyCount := range []int{2, 3, 6} {
+		runTest(t, func(t *testing.T, f fixture) {
+			f.serveInOrder(time.Now())
+			newWrite := func(key string) *onelogv1.Request {
+				message := newIncrement(1)
+				message.Operations[0].Key = []byte(key)
+				return message
+			}
+			var pending sync.WaitGroup
+			defer pending.Wait()
+			for step := range 1200 {
+				time.Sleep(5 * time.Millisecond)
+				pending.Add(18)
+				for index := range 18 {
+					f.client.Submit(t.Context(), newWrite(fmt.Sprint("hot", index%hotKeyCount)), func(*onelogv1.Response) { pending.Done() })
+				}
+				if step >= 800 && step%4 == 0 {
+					pending.Add(1)
+					f.client.Submit(t.Context(), newWrite(fmt.Sprint("other", step)), func(response *onelogv1.Response) {
+						assert.Nil(t, response.Error, "%d hot keys", hotKeyCount)
+						pending.Done()
+					})
+				}
+			}
+			require.NotZero(t, f.client.GetStats().OverloadCount)
+		})
+	}
+}
+
 func TestSubmit_HasNoErrorAfterShortStall(t *testing.T) {
 	runTest(t, func(t *testing.T, f fixture) {
 		for _, stall := range []time.Duration{100 * time.Millisecond, 250 * time.Millisecond, 400 * time.Millisecond} {
@@ -110,7 +141,7 @@ func TestSubmit_RefusesInASlowdownOnlyAfterHalfOfTheShortestTimeout(t *testing.T
 	for _, test := range []struct {
 		slowdown, otherTimeout time.Duration
 		isRefused              bool
-	}{{12 * time.Second, time.Minute, false}, {12 * time.Second, 14 * time.Second, true}, {32 * time.Second, time.Hour, true}} {
+	}{{12 * time.Second, time.Minute, false}, {12 * time.Second, 20 * time.Second, true}, {32 * time.Second, time.Hour, true}} {
 		runTest(t, func(t *testing.T, f fixture) {
 			slowdownStart, finishTime := time.Now().Add(5*time.Second), time.Now()
 			f.handleWrites(func(a servertest.Attempt) {

@@ -28,9 +28,9 @@ type credits struct {
 
 // shedder refuses the new calls of a link for which its node has given no credit.
 type shedder struct {
-	// hot replaces shared for the writes with any key in hotSlot, while it has a count.
+	// hot replaces shared for the writes with any key in hotSlots, while it has a count. hotSlots is set before the first count.
 	shared, hot credits
-	hotSlot     atomic.Uint32
+	hotSlots    atomic.Pointer[[]uint32]
 	expiresAt   atomic.Int64
 	// shedsUntil is admission.CreditLifetime after the first shed call of the latest report.
 	shedsUntil atomic.Int64
@@ -47,7 +47,7 @@ func (s *shedder) selectCredits(isRead bool, message *onelogv1.Request) (*credit
 	switch {
 	case isRead:
 		return &s.shared, &s.shedReadCount
-	case s.hot.count.Load() != 0 && request.HasSlot(message, uint16(s.hotSlot.Load())):
+	case s.hot.count.Load() != 0 && request.HasSlot(message, *s.hotSlots.Load()):
 		return &s.hot, &s.shedHotCount
 	}
 	return &s.shared, &s.shedWriteCount
@@ -60,7 +60,9 @@ func (l *link) adoptCredits(batch *onelogv1.ResponseBatch) {
 	}
 	now := l.router.getNow()
 	s.expiresAt.Store(int64(now + admission.CreditLifetime))
-	s.hotSlot.Store(batch.HotSlot)
+	if batch.HotCreditCount != 0 {
+		s.hotSlots.Store(new(append([]uint32{batch.HotSlot}, batch.OtherHotSlots...)))
+	}
 	s.shared.setCredits(batch.CreditCount, batch.PauseMs, now)
 	s.hot.setCredits(batch.HotCreditCount, batch.HotPauseMs, now)
 }

@@ -73,9 +73,8 @@ func (c *caller) getSocketDelay(transitDelay time.Duration) time.Duration {
 }
 
 func (e *exchange) classifyRequest() {
-	slot, hasHotSlot := e.batch.server.controllers.hot.GetSlot()
 	e.isRead, e.payloadSize = request.IsRead(e.message), int32(request.GetPayloadSize(e.message))
-	e.isHot = hasHotSlot && !e.isRead && request.HasSlot(e.message, slot)
+	e.isHot = !e.isRead && request.HasSlot(e.message, e.batch.server.controllers.hot.GetSlots())
 }
 
 func (e *exchange) getHotState() shard.HotState {
@@ -211,10 +210,10 @@ func (c *controllers) recordShed(batch *onelogv1.RequestBatch, flows *clientFlow
 func (s *Server) addCredits(batch *onelogv1.ResponseBatch, flows *clientFlows) {
 	now := s.getUptime()
 	shared, hot := s.controllers.shared.GetCredits(&flows.shared, now), admission.Credits{}
-	batch.HotSlot = 0
-	if slot, isHot := s.controllers.hot.GetSlot(); isHot {
+	batch.HotSlot, batch.OtherHotSlots = 0, nil
+	if slots := s.controllers.hot.GetSlots(); len(slots) > 0 {
 		if hot = s.controllers.hot.Controller.GetCredits(&flows.hot, now); hot.Count != 0 {
-			batch.HotSlot = uint32(slot)
+			batch.HotSlot, batch.OtherHotSlots = slots[0], slots[1:]
 		}
 	}
 	batch.CreditCount, batch.PauseMs = shared.Count, uint32(shared.Pause.Milliseconds())

@@ -11,7 +11,7 @@ var admissionMutations = []mutation{
 	},
 	{
 		name:         "hot_slot_shares_the_limit",
-		replacements: []replacement{{"internal/server/overload.go", "e.isHot = hasHotSlot &&", "e.isHot = false && hasHotSlot &&"}},
+		replacements: []replacement{{"internal/server/overload.go", "e.isHot = !e.isRead &&", "e.isHot = false &&"}},
 		tests:        []testName{{"internal/router", "TestDo_ServesOtherKeysOfTheShardOfAHotKey"}},
 	},
 	{

@@ -40,7 +40,7 @@ export class Node {
 export interface Listener {
   readonly path: Path;
   /** Reports whether any key of call is in slot. */
-  hasSlot(call: Call, slot: number): boolean;
+  hasSlot(call: Call, slots: readonly number[]): boolean;
   /** Takes the responses out of connection.sent. */
   handleBatch(connection: Connection, batch: kv.ResponseBatch): void;
   /** Takes calls that the connection has given up. */
@@ -65,7 +65,7 @@ export class Connection {
   readonly #credits = new Credits();
   readonly #hotCredits = new Credits();
   #shedCounts = { read: 0, write: 0, hot: 0 };
-  #hotSlot = 0;
+  #hotSlots: readonly number[] = [];
   #receiveTime = 0;
   #clockOffsetMs = 0;
   /** 0 unless a ping is unanswered. */
@@ -83,7 +83,7 @@ export class Connection {
 
   /** Reports whether a new call has no credit, and counts it. Otherwise it takes one until it finishes or retries. */
   shedCall(call: Call): boolean {
-    const kind = call.kind === "write" && this.#hotCredits.count > 0 && this.#listener.hasSlot(call, this.#hotSlot) ? "hot" : call.kind;
+    const kind = call.kind === "write" && this.#hotCredits.count > 0 && this.#listener.hasSlot(call, this.#hotSlots) ? "hot" : call.kind;
     const credits = kind === "hot" ? this.#hotCredits : this.#credits;
     if (credits.isExhausted(call.startTime) && (this.sent.size > 0 || call.startTime - this.#receiveTime <= CREDIT_LIFETIME_MS)) {
       this.#shedCounts[kind]++;
@@ -196,7 +196,7 @@ export class Connection {
     this.#receiveTime = performance.now();
     this.#credits.adoptLimit(batch.creditCount, batch.pauseMs, this.#receiveTime);
     this.#hotCredits.adoptLimit(batch.hotCreditCount, batch.hotPauseMs, this.#receiveTime);
-    this.#hotSlot = batch.hotSlot;
+    this.#hotSlots = [batch.hotSlot, ...batch.otherHotSlots];
     if (this.node.connection === this && batch.draining) {
       this.#socket.write(encodeFrame(new Uint8Array(), FINAL_FLAG));
       this.#detach([...this.queued.values()], "the node is stopping");

@@ -72,8 +72,8 @@ export class Router implements Listener {
     setMaxListeners(0, this.closing.signal);
   }
 
-  hasSlot(call: Call, slot: number): boolean {
-    return call.request.operations.some((operation) => getSlot(operation.key, this.#hashBytes) === slot);
+  hasSlot(call: Call, slots: readonly number[]): boolean {
+    return call.request.operations.some((operation) => slots.includes(getSlot(operation.key, this.#hashBytes)));
   }
 
   /** Rejects only if request cannot be encoded or timeoutMs is invalid. */

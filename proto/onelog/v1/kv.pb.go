@@ -2175,10 +2175,11 @@ type ResponseBatch struct {
 	// request for the node instead of sending it, while it has this many unfinished ones, and for pause_ms after this batch.
 	CreditCount uint32 `protobuf:"varint,8,opt,name=credit_count,json=creditCount,proto3" json:"credit_count,omitempty"`
 	PauseMs     uint32 `protobuf:"varint,9,opt,name=pause_ms,json=pauseMs,proto3" json:"pause_ms,omitempty"`
-	// If not 0, it and hot_pause_ms apply instead to the writes with any key in hot_slot, for which most of the node's writes wait.
-	HotCreditCount uint32 `protobuf:"varint,10,opt,name=hot_credit_count,json=hotCreditCount,proto3" json:"hot_credit_count,omitempty"`
-	HotSlot        uint32 `protobuf:"varint,11,opt,name=hot_slot,json=hotSlot,proto3" json:"hot_slot,omitempty"`
-	HotPauseMs     uint32 `protobuf:"varint,12,opt,name=hot_pause_ms,json=hotPauseMs,proto3" json:"hot_pause_ms,omitempty"`
+	// If not 0, it and hot_pause_ms apply instead to the writes with any key in hot_slot or other_hot_slots, for which most of the node's writes wait.
+	HotCreditCount uint32   `protobuf:"varint,10,opt,name=hot_credit_count,json=hotCreditCount,proto3" json:"hot_credit_count,omitempty"`
+	HotSlot        uint32   `protobuf:"varint,11,opt,name=hot_slot,json=hotSlot,proto3" json:"hot_slot,omitempty"`
+	HotPauseMs     uint32   `protobuf:"varint,12,opt,name=hot_pause_ms,json=hotPauseMs,proto3" json:"hot_pause_ms,omitempty"`
+	OtherHotSlots  []uint32 `protobuf:"varint,14,rep,packed,name=other_hot_slots,json=otherHotSlots,proto3" json:"other_hot_slots,omitempty"`
 	// In the first batch of a stream. It depends on the name in the client's certificate, and is equal on all nodes.
 	// A session write finds the result of an earlier attempt only in the same namespace. Older releases send 0.
 	SessionNamespace uint64 `protobuf:"fixed64,13,opt,name=session_namespace,json=sessionNamespace,proto3" json:"session_namespace,omitempty"`
@@ -2284,6 +2285,13 @@ func (x *ResponseBatch) GetHotPauseMs() uint32 {
 		return x.HotPauseMs
 	}
 	return 0
+}
+
+func (x *ResponseBatch) GetOtherHotSlots() []uint32 {
+	if x != nil {
+		return x.OtherHotSlots
+	}
+	return nil
 }
 
 func (x *ResponseBatch) GetSessionNamespace() uint64 {
@@ -3497,7 +3505,7 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	"\x10shed_write_count\x18\b \x01(\rR\x0eshedWriteCount\x12&\n" +
 	"\x0fshed_read_count\x18\t \x01(\rR\rshedReadCount\x12$\n" +
 	"\x0eshed_hot_count\x18\n" +
-	" \x01(\rR\fshedHotCountJ\x04\b\v\x10\f\"\xa8\x03\n" +
+	" \x01(\rR\fshedHotCountJ\x04\b\v\x10\f\"\xd0\x03\n" +
 	"\rResponseBatch\x121\n" +
 	"\tresponses\x18\x01 \x03(\v2\x13.onelog.v1.ResponseR\tresponses\x12\x1a\n" +
 	"\bdraining\x18\x02 \x01(\bR\bdraining\x12\x17\n" +
@@ -3510,7 +3518,8 @@ const file_onelog_v1_kv_proto_rawDesc = "" +
 	" \x01(\rR\x0ehotCreditCount\x12\x19\n" +
 	"\bhot_slot\x18\v \x01(\rR\ahotSlot\x12 \n" +
 	"\fhot_pause_ms\x18\f \x01(\rR\n" +
-	"hotPauseMs\x12+\n" +
+	"hotPauseMs\x12&\n" +
+	"\x0fother_hot_slots\x18\x0e \x03(\rR\rotherHotSlots\x12+\n" +
 	"\x11session_namespace\x18\r \x01(\x06R\x10sessionNamespace\"X\n" +
 	"\n" +
 	"Leadership\x12\x17\n" +

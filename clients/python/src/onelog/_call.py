@@ -89,8 +89,8 @@ class Call:
         self.send_time = 0.0
         self.failure_count = self.overload_count = self.renewal_count = 0
 
-    def has_slot(self, slot: int) -> bool:
-        return any(get_slot(operation.key) == slot for operation in self.request.operations)
+    def has_slot(self, slots: list[int]) -> bool:
+        return any(get_slot(operation.key) in slots for operation in self.request.operations)
 
     def release_credit(self) -> None:
         """Precedes the first retry or the end. A call that retries for a failed shard must not block other shards."""

@@ -67,7 +67,8 @@ class Connection(asyncio.Protocol):
         self._transport: asyncio.Transport | None = None
         self._input = bytearray()
         self._is_flush_scheduled = self._is_writing_paused = False
-        self._credits, self._hot_credits, self._hot_slot, self._receive_time = Credits(), Credits(), 0, 0.0
+        self._credits, self._hot_credits, self._receive_time = Credits(), Credits(), 0.0
+        self._hot_slots: list[int] = []
         # These are the writes, the reads, and the writes of the hot slot.
         self._shed_counts = [0, 0, 0]
         self._session_namespace = self._clock_offset_ms = 0
@@ -102,7 +103,7 @@ class Connection(asyncio.Protocol):
 
     def shed_call(self, call: Call, now: float) -> bool:
         """Reports whether a new call has no credit, and counts it. Otherwise it holds one until it ends or retries."""
-        kind = 1 if call.is_read else 2 if self._hot_credits.count and call.has_slot(self._hot_slot) else 0
+        kind = 1 if call.is_read else 2 if self._hot_credits.count and call.has_slot(self._hot_slots) else 0
         credits = self._hot_credits if kind == 2 else self._credits
         if credits.is_exhausted(now) and (self.sent or now - self._receive_time <= _CREDIT_LIFETIME):
             self._shed_counts[kind] += 1
@@ -188,7 +189,7 @@ class Connection(asyncio.Protocol):
     def _handle_batch(self, batch: kv.ResponseBatch) -> None:
         if batch.node_id not in (0, self.node.id):
             return self.close(f"it belongs to node {batch.node_id}, expected node {self.node.id}")
-        self._receive_time, self._hot_slot = time.monotonic(), batch.hot_slot
+        self._receive_time, self._hot_slots = time.monotonic(), [batch.hot_slot, *batch.other_hot_slots]
         self._session_namespace = batch.session_namespace or self._session_namespace
         self._credits.adopt_limit(batch.credit_count, batch.pause_ms, self._receive_time)
         self._hot_credits.adopt_limit(batch.hot_credit_count, batch.hot_pause_ms, self._receive_time)

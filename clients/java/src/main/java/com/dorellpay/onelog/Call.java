@@ -52,8 +52,10 @@ final class Call {
     deadline = startTime + timeoutMs;
   }
 
-  boolean hasSlot(int slot) {
-    return request.getOperationsList().stream().anyMatch(operation -> Shard.getSlot(operation.getKey()) == slot);
+  boolean hasSlot(int firstSlot, List<Integer> otherSlots) {
+    return request.getOperationsList().stream()
+        .mapToInt(operation -> Shard.getSlot(operation.getKey()))
+        .anyMatch(slot -> slot == firstSlot || otherSlots.contains(slot));
   }
 
   /** Only the wall clock shows a suspension of the machine. */

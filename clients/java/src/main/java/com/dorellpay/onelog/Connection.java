@@ -48,9 +48,10 @@ final class Connection {
   private int silentTicks;
   private final Credits credits = new Credits();
   private final Credits hotCredits = new Credits();
-  /** It is indexed by Call.kind, or by HOT for the writes of hotSlot. */
+  /** It is indexed by Call.kind, or by HOT for the writes of hotSlot and otherHotSlots. */
   private final int[] shedCounts = new int[3];
   private int hotSlot;
+  private List<Integer> otherHotSlots = List.of();
   private long receiveTime;
   private long sessionNamespace;
   private long clockOffsetMs;
@@ -69,7 +70,7 @@ final class Connection {
 
   /** Reports whether a new call has no credit, and counts it. Otherwise it takes one until it finishes or retries. */
   boolean shedCall(Call call) {
-    int kind = call.kind == Call.WRITE && hotCredits.count > 0 && call.hasSlot(hotSlot) ? HOT : call.kind;
+    int kind = call.kind == Call.WRITE && hotCredits.count > 0 && call.hasSlot(hotSlot, otherHotSlots) ? HOT : call.kind;
     Credits selected = kind == HOT ? hotCredits : credits;
     long now = Timing.getNow();
     if (selected.isExhausted(now) && (!sent.isEmpty() || now - receiveTime <= CREDIT_LIFETIME_MS)) {
@@ -253,6 +254,7 @@ final class Connection {
     credits.adoptLimit(batch.getCreditCount(), batch.getPauseMs(), receiveTime);
     hotCredits.adoptLimit(batch.getHotCreditCount(), batch.getHotPauseMs(), receiveTime);
     hotSlot = batch.getHotSlot();
+    otherHotSlots = batch.getOtherHotSlotsList();
     if (node.connection == this && batch.getDraining()) {
       isDraining = true;
       detach(List.copyOf(queued.values()), "the node is stopping");
