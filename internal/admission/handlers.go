@@ -10,9 +10,11 @@ import (
 
 const (
 	// handlerQueueDelay is the allowed mean of the wait for a goroutine, plus the time in the handler while the node is busy.
-	handlerQueueDelay = 25 * time.Millisecond
-	// Refusals begin only at lateHandlerDelay, because a pool whose callers wait for less needs none.
-	lateHandlerDelay = 60 * time.Millisecond
+	handlerQueueDelay = 15 * time.Millisecond
+	// That much of the time in the handler is a commit, and is allowed in addition.
+	handlerCommitTime = 10 * time.Millisecond
+	// Refusals begin only above lateHandlerDelay, which is half of the target for the p99. A pool whose callers wait for less needs none.
+	lateHandlerDelay = 50 * time.Millisecond
 	// A delay counts only with minHandlerQueueLength requests, so that a starved process is no overload.
 	// It must recur in lastingRoundCount rounds of updateInterval, so that a burst is none.
 	minHandlerQueueLength, lastingRoundCount = 64, 4
@@ -99,7 +101,7 @@ func (q *HandlerQueue) FinishRequest(latency time.Duration) {
 	if q != nil {
 		q.finishedCount.Add(1)
 		// A few long waits for a lock or a stalled shard must not decide a round.
-		q.handlerTime.Add(int64(min(latency, 2*maxLatencyFactor*handlerQueueDelay)))
+		q.handlerTime.Add(int64(min(latency, 2*maxLatencyFactor*(handlerQueueDelay+handlerCommitTime))))
 	}
 }
 
@@ -141,20 +143,22 @@ func (q *HandlerQueue) recordProbe(delay time.Duration, queueLength int64, now t
 func (q *HandlerQueue) finishRound(now time.Duration) {
 	finishedCount, handlerTime := q.finishedCount.Swap(0), time.Duration(q.handlerTime.Swap(0))
 	delay := q.weightedDelay / time.Duration(max(q.queuedCount, 1))
+	queuedTime := delay
 	if q.getUtilization() >= busyUtilization {
-		delay += handlerTime / time.Duration(max(finishedCount, 1))
+		meanHandlerTime := handlerTime / time.Duration(max(finishedCount, 1))
+		delay, queuedTime = delay+meanHandlerTime, delay+max(meanHandlerTime-handlerCommitTime, 0)
 	}
 	// This is Little's law.
 	queueLength := finishedCount * int64(delay) / int64(now-q.roundStartAt)
 	q.roundStartAt, q.queuedCount, q.weightedDelay = now, 0, 0
 	isRefusing := q.refusedAt != 0 && now-q.refusedAt < maxHoldTime
-	if delay <= handlerQueueDelay || !isRefusing && delay <= lateHandlerDelay || queueLength < minHandlerQueueLength {
+	if queuedTime <= handlerQueueDelay || !isRefusing && queuedTime <= lateHandlerDelay || queueLength < minHandlerQueueLength {
 		q.lateRoundCount = 0
 		q.excessCount.Store(0)
 		return
 	}
 	if q.lateRoundCount++; q.lateRoundCount >= lastingRoundCount || isRefusing {
 		q.refusedAt = now
-		q.excessCount.Store(queueLength * int64(delay-handlerQueueDelay) / int64(2*delay))
+		q.excessCount.Store(queueLength * int64(queuedTime-handlerQueueDelay) / int64(2*delay))
 	}
 }

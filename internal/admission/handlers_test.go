@@ -35,9 +35,11 @@ func TestHandlerQueue_RefusesOnlyTheExcessOfALastingQueue(t *testing.T) {
 		utilization                            float64
 		queueLength, roundCount, expectedCount int
 	}{
-		"lasting queue":   {4 * handlerQueueDelay, 0, 0, 800, lastingRoundCount, 300},
-		"busy node":       {0, 4 * handlerQueueDelay, 1, 800, lastingRoundCount, 300},
-		"slow disk":       {0, 4 * handlerQueueDelay, 0.5, 800, 100, 0},
+		"lasting queue":   {60 * time.Millisecond, 0, 0, 800, lastingRoundCount, 300},
+		"on busy cores":   {60 * time.Millisecond, 0, 1, 800, lastingRoundCount, 300},
+		"short handlers":  {0, 60 * time.Millisecond, 1, 800, 100, 0},
+		"busy node":       {0, 100 * time.Millisecond, 1, 800, lastingRoundCount, 300},
+		"slow disk":       {0, 100 * time.Millisecond, 0.5, 800, 100, 0},
 		"burst":           {time.Second, 0, 1, 8000, lastingRoundCount - 1, 0},
 		"short queue":     {lateHandlerDelay, 0, 1, 800, 100, 0},
 		"starved process": {time.Second, 0, 1, minHandlerQueueLength - 1, 100, 0},
@@ -48,8 +50,8 @@ func TestHandlerQueue_RefusesOnlyTheExcessOfALastingQueue(t *testing.T) {
 	}
 }
 
-func TestHandlerQueue_ContinuesRefusalsUntilDelayIs25ms(t *testing.T) {
-	for delay, expectsRefusals := range map[time.Duration]bool{15 * time.Millisecond: false, 25 * time.Millisecond: false, 30 * time.Millisecond: true, 60 * time.Millisecond: true} {
+func TestHandlerQueue_ContinuesRefusalsUntilDelayIs15ms(t *testing.T) {
+	for delay, expectsRefusals := range map[time.Duration]bool{15 * time.Millisecond: false, 25 * time.Millisecond: true, 30 * time.Millisecond: true, 60 * time.Millisecond: true} {
 		q := &HandlerQueue{getUtilization: getFullUtilization}
 		recordRounds(q, 100*time.Millisecond, 0, 800, lastingRoundCount)
 		require.Positive(t, countHeld(t, q))
@@ -62,13 +64,6 @@ func TestHandlerQueue_RefusesNothingAtLastingDelayOf15ms(t *testing.T) {
 	q := &HandlerQueue{getUtilization: getFullUtilization}
 	recordRounds(q, 15*time.Millisecond, 0, 800, 100)
 	require.Zero(t, countHeld(t, q))
-}
-
-// The required count is 300. See docs/reference/known-issues.md.
-func TestExpectedFailure_HandlerQueueRefusesAtLastingDelayOf60ms(t *testing.T) {
-	q := &HandlerQueue{getUtilization: getFullUtilization}
-	recordRounds(q, 60*time.Millisecond, 0, 800, lastingRoundCount)
-	require.Zero(t, countHeld(t, q), "the queue refuses requests: require 300 refusals, and rename this test")
 }
 
 func getFullUtilization() float64 { return 1 }
