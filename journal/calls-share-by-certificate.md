@@ -30,6 +30,6 @@ That replaced the pools of the role `backup`, the factor of 64 and the unary int
 
 **Cost.** Clients that share one certificate, or have no TLS, get 7/8 of the former calls. A unary call takes a mutex twice and hashes its certificate, which was not measured.
 
-**What remains.** Four certificates together can fill the lowest budget. Responses of administrative calls, and the limit of feeds, have no share per certificate.
+**What remained** is in [a later entry](unread-responses-and-busy-connections.md).
 
 **Tests.** `TestSecurity/OpenStreamsLockOutNoOtherCertificate`, `TestSecurity/AdministrativeMessagesAreChargedBeforeDecoding`, `TestCallBudget_LeavesAnEighthAfterEachCertificate` and `TestEstimateDecodedSize_MatchesTheHeapWithinAFactor`.

@@ -2,45 +2,61 @@ package server
 
 import (
 	"context"
+	"crypto/tls"
 	"sync"
 	"unique"
 
-	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 )
 
-// maxShareRatio is the ratio of what one certificate may hold to what it must leave free.
-const maxShareRatio = 7
+const (
+	// maxShareRatio is the ratio of what one certificate may hold to what it must leave free.
+	maxShareRatio = 7
+	// minCallShare fits a stream with a small message, or four unary calls.
+	minCallShare = 64 << 10
+)
+
+// certificateID is the signed part of a certificate. It is the zero value for all callers without TLS.
+type certificateID = unique.Handle[string]
+
+// getCertificateID takes nil without TLS.
+func getCertificateID(state *tls.ConnectionState) certificateID {
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return certificateID{}
+	}
+	return unique.Make(string(state.PeerCertificates[0].RawTBSCertificate))
+}
+
+func getCallCertificateID(ctx context.Context) certificateID {
+	remote, _ := peer.FromContext(ctx)
+	return getCertificateID(getTLSState(remote.AuthInfo))
+}
 
 // callBudget bounds the goroutines and receive windows of gRPC calls, and the messages of a chargedStream. It never waits.
 // A stream can stay open for ever, so each certificate leaves an eighth of what the others do not hold.
+// Each also gets minShare beyond the limit, so that no number of others can lock it out. The connections bound that excess.
 type callBudget struct {
-	limit int64
+	limit, minShare int64
 
 	mutex     sync.Mutex
 	usedBytes int64
 	// bytesByCertificate has no entry of 0.
-	bytesByCertificate map[unique.Handle[string]]int64
+	bytesByCertificate map[certificateID]int64
 }
 
-func newCallBudget(limit int64) *callBudget {
-	return &callBudget{limit: limit, bytesByCertificate: map[unique.Handle[string]]int64{}}
+func newCallBudget(limit, minShare int64) *callBudget {
+	return &callBudget{limit: limit, minShare: minShare, bytesByCertificate: map[certificateID]int64{}}
 }
 
 // callAccount is one certificate's part of a callBudget. All callers without TLS have the same.
 type callAccount struct {
-	budget *callBudget
-	// certificate is the signed part, which identifies it.
-	certificate unique.Handle[string]
+	budget      *callBudget
+	certificate certificateID
 }
 
 // getAccount takes the context of a gRPC call.
 func (b *callBudget) getAccount(ctx context.Context) callAccount {
-	remote, _ := peer.FromContext(ctx)
-	if info, isTLS := remote.AuthInfo.(credentials.TLSInfo); isTLS && len(info.State.PeerCertificates) > 0 {
-		return callAccount{budget: b, certificate: unique.Make(string(info.State.PeerCertificates[0].RawTBSCertificate))}
-	}
-	return callAccount{budget: b}
+	return callAccount{budget: b, certificate: getCallCertificateID(ctx)}
 }
 
 // TryAcquire takes size bytes, unless that would exceed the certificate's share.
@@ -48,11 +64,16 @@ func (a callAccount) TryAcquire(size int64) bool {
 	b := a.budget
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.bytesByCertificate[a.certificate]+size > maxShareRatio*(b.limit-b.usedBytes-size) {
-		return false
+	share, free := b.bytesByCertificate[a.certificate]+size, b.limit-b.usedBytes-size
+	isAllowed := share <= max(maxShareRatio*free, b.minShare)
+	if a.certificate == (certificateID{}) {
+		// A node without TLS has no other callers.
+		isAllowed = free >= 0
 	}
-	a.addUsage(size)
-	return true
+	if isAllowed {
+		a.addUsage(size)
+	}
+	return isAllowed
 }
 
 // Release returns size bytes.

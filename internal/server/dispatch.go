@@ -49,20 +49,28 @@ func (d protocolDispatcher) ServerHandshake(plain net.Conn) (net.Conn, credentia
 	if _, err := io.ReadFull(secured, prefixed.prefix); err != nil {
 		return nil, nil, err
 	}
-	if prefixed.prefix[0] != rpc.FramedMagic[0] {
-		return prefixed, info, nil
+	principal, isFramed := getAuthenticatedPrincipal(info), prefixed.prefix[0] == rpc.FramedMagic[0]
+	var preamble rpc.Preamble
+	if isFramed {
+		preamble, err = rpc.ReadPreamble(prefixed)
 	}
-	preamble, err := rpc.ReadPreamble(prefixed)
+	if err == nil {
+		owner := connectionOwner{certificate: getCertificateID(getTLSState(info)), isNode: principal.IsNode || preamble.Caller.ID != "" && principal.MayBeNode()}
+		err = secured.LocalAddr().(connectionAddress).connection.identifyOwner(owner)
+	}
+	if !isFramed {
+		return prefixed, info, err
+	}
 	var discovery []byte
 	switch {
 	case err != nil:
 	case preamble.IsFeed:
-		err = d.server.serveFramedFeed(secured, getAuthenticatedPrincipal(info), preamble)
+		err = d.server.serveFramedFeed(secured, principal, getCertificateID(getTLSState(info)), preamble)
 	case preamble.IsMesh:
-		err = d.server.serveMesh(secured, getAuthenticatedPrincipal(info), preamble)
+		err = d.server.serveMesh(secured, principal, preamble)
 	default:
 		discovery = d.server.encodeDiscoveryFrame(preamble)
-		err = d.server.serveFramed(secured, getAuthenticatedPrincipal(info), preamble)
+		err = d.server.serveFramed(secured, principal, preamble)
 	}
 	if err != nil {
 		_ = secured.SetDeadline(time.Now().Add(refusalTimeout))

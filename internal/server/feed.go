@@ -23,6 +23,8 @@ import (
 const (
 	// A node serves one feed per feedBudgetBytes of its memory budget, and at least minFeedCount. One holds about 32 MiB at most.
 	feedBudgetBytes, minFeedCount = 256 << 20, 4
+	// feedCharge is what a feed takes of Server.feeds.
+	feedCharge = maxShareRatio
 	// maxFeedRequestSize fits the cursor of the most shards.
 	maxFeedRequestSize = 2 << 20
 	// feedSendTimeout ends the feed of a consumer that takes no batch. Its cursor stays valid.
@@ -35,10 +37,16 @@ var feedStatusCodes = map[string]codes.Code{
 	feed.CodeOverloaded: codes.ResourceExhausted, feed.CodeUnavailable: codes.Unavailable,
 }
 
+// newFeedBudget has one unit to spare, with which the last free feed goes only to a certificate that has none.
+func newFeedBudget(memoryBudget int64) *callBudget {
+	return newCallBudget(feedCharge*max(memoryBudget/feedBudgetBytes, minFeedCount)+1, 0)
+}
+
 // feedCall is one feed on any of the three interfaces.
 type feedCall struct {
-	connection *connection
-	principal  *security.Principal
+	connection  *connection
+	principal   *security.Principal
+	certificate certificateID
 	// receive returns the request, or an error that describes its fault.
 	receive func() (*onelogv1.ChangesRequest, error)
 	send    func(*onelogv1.ChangeBatch) error
@@ -59,11 +67,12 @@ func (s *Server) runFeed(ctx context.Context, call feedCall) *feed.Failure {
 	if !call.principal.IsPrivileged() && len(call.principal.ReadPrefixes) == 0 {
 		return &feed.Failure{Code: feed.CodePermissionDenied, Message: call.principal.NewDenial("certificate %q has no read permission", call.principal.Name).Message}
 	}
-	maxCount := max(s.config.MemoryBudget/feedBudgetBytes, minFeedCount)
-	defer s.feedCount.Add(-1)
-	if s.feedCount.Add(1) > maxCount {
-		return &feed.Failure{Code: feed.CodeOverloaded, Message: fmt.Sprintf("the node serves %d feeds, which is its limit; use another node", maxCount)}
+	account := callAccount{budget: s.feeds, certificate: call.certificate}
+	if !account.TryAcquire(feedCharge) {
+		return &feed.Failure{Code: feed.CodeOverloaded, Message: fmt.Sprintf(
+			"the node serves up to %d feeds, which is its limit, and keeps the last for a certificate without one; use another node", s.feeds.limit/feedCharge)}
 	}
+	defer account.Release(feedCharge)
 	s.metrics.feedCount.Inc()
 	defer s.metrics.feedCount.Dec()
 	// Only the end of its connection interrupts a transfer on every interface.
@@ -121,7 +130,7 @@ func (v feedService) ReadChanges(message *onelogv1.ChangesRequest, stream onelog
 		return status.Error(codes.Unavailable, status.Convert(err).Message())
 	}
 	failure := v.server.serveFeed(ctx, feedCall{
-		connection: getConnection(ctx), principal: getPrincipal(ctx), send: stream.Send,
+		connection: getConnection(ctx), principal: getPrincipal(ctx), certificate: getCallCertificateID(ctx), send: stream.Send,
 		receive: func() (*onelogv1.ChangesRequest, error) { return message, checkFeedRequestSize(message.SizeVT()) },
 	})
 	return status.Error(feedStatusCodes[failure.Code], failure.Message)
@@ -135,7 +144,7 @@ func checkFeedRequestSize(size int) error {
 }
 
 // serveFramedFeed serves a connection whose preamble has rpc.FeedMagic, and then closes it.
-func (s *Server) serveFramedFeed(secured net.Conn, principal *security.Principal, preamble rpc.Preamble) error {
+func (s *Server) serveFramedFeed(secured net.Conn, principal *security.Principal, certificate certificateID, preamble rpc.Preamble) error {
 	if err := s.checkClusterID([]string{strconv.FormatUint(preamble.ClusterID, 10)}); err != nil {
 		return err
 	}
@@ -155,7 +164,7 @@ func (s *Server) serveFramedFeed(secured net.Conn, principal *security.Principal
 		defer secured.Close()
 		defer context.AfterFunc(s.draining, func() { _ = secured.SetDeadline(time.Now()) })()
 		failure := s.serveFeed(context.Background(), feedCall{
-			connection: secured.LocalAddr().(connectionAddress).connection, principal: principal, send: sendBatch,
+			connection: secured.LocalAddr().(connectionAddress).connection, principal: principal, certificate: certificate, send: sendBatch,
 			receive: func() (*onelogv1.ChangesRequest, error) { return readFeedRequest(secured) },
 		})
 		if s.draining.Err() == nil {

@@ -320,3 +320,39 @@ func TestFramed_ClosesClientsThatStallInsideAFrameForANewConnection(t *testing.T
 		client.requireAnswers(1)
 	})
 }
+
+func TestForwarder_ReplacesAClientWhileAllConnectionsAreBusy(t *testing.T) {
+	runTest(t, func(t *testing.T, c *servertest.Cluster) {
+		c.SetHandler(func(a servertest.Attempt) {
+			if string(a.Request.Operations[0].Key) == "forwarded" || !a.IsWrite() {
+				servertest.NewLeaderHandler(1)(a)
+			} else {
+				time.AfterFunc(time.Minute, a.Apply)
+			}
+		})
+		// These exceed the connections of the lowest memory budget, and the pending ones.
+		for range 900 {
+			dialRaw(t, c, preamble, encodePuts(1, 0))
+		}
+		time.Sleep(3 * time.Second)
+		_, err := c.NewStub(2).Put(t.Context(), &onelogv1.PutRequest{Key: []byte("forwarded")})
+		require.NoError(t, err)
+		time.Sleep(2 * time.Minute)
+	})
+}
+
+func TestFramed_AdmitsAPendingConnectionOnceAnotherIsIdle(t *testing.T) {
+	runTest(t, func(t *testing.T, c *servertest.Cluster) {
+		delayAnswers(c, 3*time.Second)
+		var clients []rawClient
+		// The port admits 618 at the lowest memory budget.
+		for range 640 {
+			clients = append(clients, dialRaw(t, c, preamble, encodePuts(1, 0), finalFrame))
+			time.Sleep(time.Millisecond)
+		}
+		require.Less(t, len(c.TakeWrites()), len(clients))
+		for _, client := range clients {
+			client.requireAnswers(1)
+		}
+	})
+}

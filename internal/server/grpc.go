@@ -56,10 +56,15 @@ func getPrincipal(ctx context.Context) *security.Principal {
 }
 
 func getAuthenticatedPrincipal(authentication credentials.AuthInfo) *security.Principal {
+	return security.GetPrincipal(getTLSState(authentication))
+}
+
+// getTLSState returns nil without TLS.
+func getTLSState(authentication credentials.AuthInfo) *tls.ConnectionState {
 	if info, isTLS := authentication.(credentials.TLSInfo); isTLS {
-		return security.GetPrincipal(&info.State)
+		return &info.State
 	}
-	return security.GetPrincipal(nil)
+	return nil
 }
 
 // isPublicMethod reports whether any certificate of the CA may call method.
@@ -114,18 +119,18 @@ func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *gr
 	case isPublicMethod(method):
 		return s.runChargedStream(stream, s.callBytes, streamOverhead, smallMessageSize, handle)
 	}
-	calls, maxSize := s.backupCallBytes, maxBackupMessageSize
+	calls, responses, maxSize := s.backupCallBytes, s.backupResponseBytes, maxBackupMessageSize
 	if getPrincipal(stream.Context()).IsPrivileged() {
-		calls, maxSize = s.privilegedCallBytes, rpc.MaxMessageSize
+		calls, responses, maxSize = s.privilegedCallBytes, s.privilegedCallBytes, rpc.MaxMessageSize
 	}
 	return s.runPrivileged(stream.Context(), info.FullMethod, func() (any, error) {
 		var recorder recordingStream
 		err := s.runChargedStream(stream, calls, streamOverhead, maxSize, func(charged grpc.ServerStream) error {
-			if info.IsClientStream {
-				return handle(charged) // Its messages carry values.
+			// The messages of a client's stream carry values.
+			if !info.IsClientStream {
+				recorder.ServerStream, charged = charged, &recorder
 			}
-			recorder.ServerStream = charged
-			return handle(&recorder)
+			return runResponseStream(charged, responses, handle)
 		})
 		return recorder.request, err
 	})

@@ -56,7 +56,7 @@ func (s *Server) NewHTTPServer(administrative *http.ServeMux, allowedHosts ...st
 				c.isLogged.Store(true)
 				s.logConnection(security.GetPrincipal(r.TLS), r.RemoteAddr, "http")
 			}
-			if c.listener.isFull.Load() {
+			if c.listener.isFull() {
 				// Busy connections take turns with those that wait for admission.
 				w.Header().Set("Connection", "close")
 			}

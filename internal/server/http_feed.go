@@ -30,7 +30,7 @@ var (
 func (s *Server) serveHTTPFeed(w http.ResponseWriter, r *http.Request, route *route) {
 	var lines []byte
 	failure := s.serveFeed(r.Context(), feedCall{
-		connection: getHTTPConnection(r), principal: security.GetPrincipal(r.TLS),
+		connection: getHTTPConnection(r), principal: security.GetPrincipal(r.TLS), certificate: getCertificateID(r.TLS),
 		receive: func() (*onelogv1.ChangesRequest, error) { return decodeFeedRequest(w, r, route) },
 		send: func(batch *onelogv1.ChangeBatch) error {
 			if lines == nil {

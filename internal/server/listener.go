@@ -3,6 +3,7 @@ package server
 import (
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -53,6 +54,11 @@ type clientSocket struct {
 	closeOnce sync.Once
 	// unaryClient is nil until the first unary or HTTP request.
 	unaryClient atomic.Pointer[unaryClient]
+	// closed is nil unless the connection has been pending.
+	closed chan struct{}
+	// Server.connectionMutex guards owner, and isWaiting, which is set for a pending connection that replaces no other.
+	owner     connectionOwner
+	isWaiting bool
 }
 
 // connectionAddress carries a connection through TLS, gRPC and net/http, which
@@ -103,7 +109,7 @@ func (c *connection) closeStalled() {
 }
 
 func (c *connection) newStallTimer() *budget.StallTimer {
-	return &budget.StallTimer{Connection: c.memory, IsBlockingOthers: c.listener.isFull.Load, OnStall: c.closeStalled}
+	return &budget.StallTimer{Connection: c.memory, IsBlockingOthers: c.listener.isFull, OnStall: c.closeStalled}
 }
 
 // listener is one client port.
@@ -111,19 +117,27 @@ type listener struct {
 	net.Listener
 	server   *Server
 	isClosed atomic.Bool
-	// isFull is set while an accepted connection waits for admission.
-	isFull atomic.Bool
+	// waitingCount counts the goroutines that wait for the admission of a connection.
+	waitingCount atomic.Int32
+	// searching has capacity 1, and is full while a pending connection waits for admission.
+	searching chan struct{}
 	// handlers is nil on a simulated network.
 	handlers *admission.HandlerQueue
-	// Server.connectionMutex guards connectionCount.
+	// Server.connectionMutex guards the remaining fields. connectionCount omits pending, which is in the order of arrival.
 	connectionCount int
+	pending         []*connection
+	// learnsOwners is set by the first handshake that has called identifyOwner.
+	learnsOwners bool
 }
+
+// isFull reports whether an accepted connection waits for admission.
+func (l *listener) isFull() bool { return l.waitingCount.Load() > 0 }
 
 // WrapListener must be applied, below TLS, to the listeners of the gRPC and HTTP
 // servers. At Config.MaxConnectionCount a new connection replaces the one that has
-// been idle for longest. If none is idle, new ones wait in the kernel's backlog.
+// been idle for longest. If none is idle, new ones wait in the kernel's backlog, or as connectionOwner describes.
 func (s *Server) WrapListener(plain net.Listener) net.Listener {
-	l := &listener{Listener: plain, server: s}
+	l := &listener{Listener: plain, server: s, searching: make(chan struct{}, 1)}
 	if _, isReal := plain.Addr().(*net.TCPAddr); isReal {
 		var err error
 		if l.handlers, err = admission.NewHandlerQueue(s.config.Node.GetUtilization); err != nil {
@@ -147,23 +161,42 @@ func (l *listener) Accept() (net.Conn, error) {
 	}
 	network.LimitUnsentBytes(socket, maxUnsentBytes)
 	c := &connection{clientSocket: &clientSocket{Conn: socket, listener: l}, memory: l.server.pools.NewConnection()}
-	for !l.isClosed.Load() {
-		isAdmitted, idle := l.admitConnection(c)
-		switch l.isFull.Store(!isAdmitted); {
-		case isAdmitted:
-			return c, nil
-		case idle != nil:
+	if !l.waitForAdmission(c, true) {
+		_ = socket.Close()
+		return nil, net.ErrClosed
+	}
+	return c, nil
+}
+
+// waitForAdmission returns false once the listener, or a pending c, is closed. With isNew it may make c pending instead.
+func (l *listener) waitForAdmission(c *connection, isNew bool) bool {
+	isAdmitted, idle := l.admitConnection(c)
+	if isAdmitted {
+		return true
+	}
+	l.waitingCount.Add(1)
+	defer l.waitingCount.Add(-1)
+	for ; !isAdmitted; isAdmitted, idle = l.admitConnection(c) {
+		isPending := false
+		if idle == nil && isNew {
+			isPending, idle = l.addPending(c)
+		}
+		if idle != nil {
 			l.server.metrics.idleConnectionCount.Inc()
 			_ = idle.Close()
-		default:
+		} else if !isPending {
 			select {
+			case <-c.closed:
+				return false
 			case <-l.server.connectionClosed:
 			case <-time.After(admissionInterval):
 			}
 		}
+		if isPending || l.isClosed.Load() {
+			return isPending
+		}
 	}
-	_ = socket.Close()
-	return nil, net.ErrClosed
+	return true
 }
 
 func getPortLimit(nodeLimit int) int {
@@ -175,13 +208,13 @@ func (l *listener) admitConnection(c *connection) (isAdmitted bool, idle *connec
 	s := l.server
 	s.connectionMutex.Lock()
 	defer s.connectionMutex.Unlock()
+	if c.closed != nil && !slices.Contains(l.pending, c) {
+		return false, nil
+	}
 	limit, now := s.config.MaxConnectionCount, s.getUptime()
 	isPortFull := l.connectionCount >= getPortLimit(limit)
 	if !isPortFull && len(s.connections) < limit {
-		c.idleSince.Store(int64(now))
-		s.connections[c.clientSocket] = c
-		l.connectionCount++
-		s.metrics.connectionCount.Inc()
+		l.registerConnection(c)
 		return true, nil
 	}
 	earliest := int64(now - minIdleTime)
@@ -193,12 +226,34 @@ func (l *listener) admitConnection(c *connection) (isAdmitted bool, idle *connec
 	return false, idle
 }
 
+// registerConnection requires Server.connectionMutex, as does unregisterConnection.
+func (l *listener) registerConnection(c *connection) {
+	s := l.server
+	l.unregisterConnection(c)
+	c.idleSince.Store(int64(s.getUptime()))
+	s.connections[c.clientSocket] = c
+	l.connectionCount++
+	s.metrics.connectionCount.Inc()
+}
+
+// unregisterConnection takes a connection that is admitted, pending or neither.
+func (l *listener) unregisterConnection(c *connection) {
+	s := l.server
+	l.pending = slices.DeleteFunc(l.pending, func(other *connection) bool { return other == c })
+	if s.connections[c.clientSocket] != nil {
+		delete(s.connections, c.clientSocket)
+		l.connectionCount--
+		s.metrics.connectionCount.Dec()
+	}
+}
+
 func (l *listener) removeConnection(c *connection) {
 	s := l.server
 	s.connectionMutex.Lock()
-	delete(s.connections, c.clientSocket)
-	l.connectionCount--
+	l.unregisterConnection(c)
 	s.connectionMutex.Unlock()
-	s.metrics.connectionCount.Dec()
+	if c.closed != nil {
+		close(c.closed)
+	}
 	wakeup.Signal(s.connectionClosed)
 }

@@ -32,6 +32,8 @@ const (
 	messageCopyCount = 3
 	// minPrivilegedCallBudget fits the state of a snapshot whose shard has filled its budgets with the smallest intents and decisions.
 	minPrivilegedCallBudget = 128 << 20
+	// minBackupResponseBudget fits such a state in its encoding, beside the chunks and log entries of other calls.
+	minBackupResponseBudget = 48 << 20
 	// maxBackupMessageSize fits a position of every shard.
 	maxBackupMessageSize = 1 << 20
 	// forwardedResultSize is reserved, if it is free, for the first forwarded attempt

@@ -336,14 +336,8 @@ func TestOverload_SparesALightHTTPCallerBesideAFlood(t *testing.T) {
 				offerLoad(t, newHostSender(t, c, c.Network, targetHost), 3*capacityPerMs, 4*time.Second).pending.Wait()
 			})
 			time.Sleep(2500 * time.Millisecond)
-			light := new(loadResult)
-			for index := range 100 {
-				light.pending.Add(1)
-				sendLight(t.Context(), fmt.Sprint(index), func(outcome onelogv1.Outcome) { light.addOutcome(outcome, 0) })
-				time.Sleep(10 * time.Millisecond)
-			}
+			light := offerLightLoad(t, sendLight)
 			group.Wait()
-			light.pending.Wait()
 			// Two thirds of the flood are refused. The leader's node can refuse a forwarder a few requests.
 			require.Greater(t, len(light.latencies), 90, "through %s", targetHost)
 		})
@@ -423,4 +417,53 @@ func requireGoodputBesideFailedShards(t *testing.T, handleFailed servertest.Hand
 		t.Logf("%d applied", len(during.latencies))
 		require.Greater(t, len(during.latencies), capacityPerMs*1000*8/10)
 	})
+}
+
+func TestOverload_SparesALightStreamBesideAFloodThroughAForwarder(t *testing.T) {
+	runOverloadTest(t, func(t *testing.T, c *servertest.Cluster) {
+		var group sync.WaitGroup
+		var flood *loadResult
+		sendFlood, sendLight := newStreamSender(t, c.NewStub(2)), newStreamSender(t, c.NewStub(2))
+		group.Go(func() { flood = offerLoad(t, sendFlood, 3*capacityPerMs, 4*time.Second) })
+		time.Sleep(2500 * time.Millisecond)
+		light := offerLightLoad(t, sendLight)
+		group.Wait()
+		flood.pending.Wait()
+		require.Greater(t, flood.refusedCount, len(flood.latencies))
+		require.Greater(t, len(light.latencies), 90)
+	})
+}
+
+// newStreamSender sends the writes on one gRPC stream, and neither sheds nor repeats any.
+func newStreamSender(t *testing.T, stub onelogv1.KVClient) sendFunc {
+	stream, err := stub.Stream(t.Context())
+	require.NoError(t, err)
+	var callbacks sync.Map
+	go func() {
+		for batch, err := stream.Recv(); err == nil; batch, err = stream.Recv() {
+			for _, response := range batch.Responses {
+				done, _ := callbacks.LoadAndDelete(response.Id)
+				done.(func(onelogv1.Outcome))(response.Outcome)
+			}
+		}
+	}()
+	var lastID uint64
+	return func(_ context.Context, key string, done func(onelogv1.Outcome)) {
+		lastID++
+		callbacks.Store(lastID, done)
+		message := &onelogv1.Request{Id: lastID, Operations: []*onelogv1.Operation{{Type: request.Put, Key: []byte(key)}}}
+		require.NoError(t, stream.Send(&onelogv1.RequestBatch{Requests: []*onelogv1.Request{message}}))
+	}
+}
+
+// offerLightLoad sends 100 writes in 1 s, and waits for their outcomes.
+func offerLightLoad(t *testing.T, send sendFunc) *loadResult {
+	light := new(loadResult)
+	for index := range 100 {
+		light.pending.Add(1)
+		send(t.Context(), fmt.Sprint(index), func(outcome onelogv1.Outcome) { light.addOutcome(outcome, 0) })
+		time.Sleep(10 * time.Millisecond)
+	}
+	light.pending.Wait()
+	return light
 }

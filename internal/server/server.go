@@ -97,8 +97,10 @@ type Server struct {
 	nodePools [request.ClassCount]budget.Pools
 	// The administrative calls of nodes and administrators use privilegedCallBytes, and those of the role backup backupCallBytes.
 	callBytes, privilegedCallBytes, backupCallBytes *callBudget
+	// That role's responses are far larger than its requests.
+	backupResponseBytes *callBudget
+	feeds               *callBudget
 
-	feedCount   atomic.Int64
 	controllers controllers
 
 	// attachMutex belongs to attachConnection.
@@ -132,9 +134,11 @@ func New(config Config) *Server {
 		closed:              make(chan struct{}),
 		pools:               pools,
 		nodePools:           nodePools,
-		callBytes:           newCallBudget(overheadBudget),
-		privilegedCallBytes: newCallBudget(max(overheadBudget, minPrivilegedCallBudget)),
-		backupCallBytes:     newCallBudget(overheadBudget / backupPoolDivisor),
+		callBytes:           newCallBudget(overheadBudget, minCallShare),
+		privilegedCallBytes: newCallBudget(max(overheadBudget, minPrivilegedCallBudget), minCallShare),
+		backupCallBytes:     newCallBudget(overheadBudget/backupPoolDivisor, minCallShare),
+		backupResponseBytes: newCallBudget(max(overheadBudget/backupPoolDivisor, minBackupResponseBudget), minCallShare),
+		feeds:               newFeedBudget(config.MemoryBudget),
 		connections:         map[*clientSocket]*connection{},
 		connectionClosed:    make(chan struct{}, 1),
 	}
