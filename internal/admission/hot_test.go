@@ -87,5 +87,5 @@ func TestExpectedFailure_TwentyEquallyBusySlotsBecomeHot(t *testing.T) {
 		busySlots = append(busySlots, slot)
 	}
 	recordSamples(&hot, new(Controller), busySlots...)
-	require.Less(t, len(hot.GetSlots()), len(busySlots), "the issue is fixed: make this an ordinary test")
+	require.Less(t, len(hot.GetSlots()), len(busySlots), fixedMessage)
 }

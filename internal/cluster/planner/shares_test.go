@@ -175,6 +175,29 @@ func TestShares_FollowUnequalCapacitiesInAClosedLoop(t *testing.T) {
 	})
 }
 
+// runHotShard gives shard 1 40% of the requests, and returns the number of shards that its leader then leads.
+func (f *fleetModel) runHotShard(loadFactor float64) (ledShardCount int) {
+	for id := range f.shardWeights {
+		f.shardWeights[id] *= 0.6
+	}
+	f.shardWeights[1] = 0.4 * 33 * 5
+	f.runFor(3 * time.Second)
+	f.offeredRate = loadFactor * f.computeIdealRate()
+	f.runFor(2 * time.Minute)
+	return f.countLedShards(f.shards[1].leaderID)
+}
+
+func TestShares_LeaveAHotShardAloneOnItsNode(t *testing.T) {
+	runFleetModels(t, 5, func(t *testing.T, f *fleetModel) { require.Equal(t, 1, f.runHotShard(0.9)) })
+}
+
+// No node has room, so the other shards of the hot shard's leader are refused as often as that shard.
+func TestExpectedFailure_SharesLeaveAHotShardAloneWhileAllNodesAreSaturated(t *testing.T) {
+	runFleetModels(t, 5, func(t *testing.T, f *fleetModel) {
+		require.Greater(t, f.runHotShard(2), 1, "the issue is fixed: make this an ordinary test")
+	})
+}
+
 func TestShares_LeaveANodeWithAThirdOfItsCPU(t *testing.T) {
 	for _, hasPreviousRelease := range []bool{false, true} {
 		runFleetModels(t, 5, func(t *testing.T, f *fleetModel) {
