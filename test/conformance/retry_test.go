@@ -221,12 +221,16 @@ func TestConcurrentCalls_AreBatchedAndShedOnRequest(t *testing.T) {
 		})
 		devtest.WaitUntil(t, "shed calls of the hot slot are reported", func() bool { sendBurst(); return to.proxies.shedHotCount.Load() > 0 })
 		require.LessOrEqual(t, to.proxies.shedCount.Load()+to.proxies.shedHotCount.Load(), shedCount.Load())
-		to.proxies.setBatchEditor(func(batch *onelogv1.ResponseBatch) { batch.HotSlot, batch.HotCreditCount = hotSlot+1, 1 })
-		devtest.WaitUntil(t, "no call is shed", func() bool { before := shedCount.Load(); sendBurst(); return shedCount.Load() == before })
+		endShedding := func() {
+			to.proxies.setBatchEditor(func(batch *onelogv1.ResponseBatch) { batch.HotSlot, batch.HotCreditCount = hotSlot+1, 1 })
+			devtest.WaitUntil(t, "no call is shed", func() bool { before := shedCount.Load(); sendBurst(); return shedCount.Load() == before })
+		}
+		endShedding()
 		to.proxies.setBatchEditor(func(batch *onelogv1.ResponseBatch) {
 			batch.HotSlot, batch.OtherHotSlots, batch.HotCreditCount, batch.HotPauseMs = hotSlot+1, []uint32{hotSlot + 2, hotSlot}, 1, 1
 		})
 		devtest.WaitUntil(t, "calls of another hot slot are shed", func() bool { before := shedCount.Load(); sendBurst(); return shedCount.Load() > before })
+		endShedding()
 		to.proxies.setBatchEditor(func(batch *onelogv1.ResponseBatch) { batch.CreditCount = 1 })
 		for range 3 {
 			require.Equal(t, request.Applied, d.execute(newRequest(newIncrement(current.name, 1))).Outcome, "each finished call returns its credit")
