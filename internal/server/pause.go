@@ -54,7 +54,14 @@ func newPauseMeter() *pauseMeter {
 // addSample runs at least pauseSampleInterval after its previous call. An unknown clusterLead keeps the previous one.
 func (m *pauseMeter) addSample(now, wallLead, clusterLead time.Duration) {
 	m.wallLeads.setLead(m.next, wallLead)
-	m.clusterLeads.setLead(m.next, cmp.Or(clusterLead, m.clusterLeads.leads[(m.next+pauseSampleCount-1)%pauseSampleCount]))
+	previousLead := m.clusterLeads.leads[(m.next+pauseSampleCount-1)%pauseSampleCount]
+	if previousLead == 0 && clusterLead != 0 {
+		// This is the first cluster time. It may include what the wall clock has gained since each earlier sample.
+		for index, earlierWallLead := range m.wallLeads.leads {
+			m.clusterLeads.leads[index] = clusterLead - max(wallLead-earlierWallLead, 0)
+		}
+	}
+	m.clusterLeads.setLead(m.next, cmp.Or(clusterLead, previousLead))
 	m.samples[m.next], m.next = now, (m.next+1)%pauseSampleCount
 	runningCount := 0
 	for runningCount < pauseSampleCount-1 && m.getSample(runningCount+1)-m.getSample(runningCount) <= maxSampleGap {

@@ -46,3 +46,14 @@ func TestPauseMeter_DatesNoRequestAfterItsArrival(t *testing.T) {
 		}
 	}
 }
+
+func TestPauseMeter_TakesOnlyAWallGainBeforeTheFirstClusterTimeForASuspension(t *testing.T) {
+	const clusterLead = 500_000 * time.Hour
+	for earlierGain, expectedLead := range map[time.Duration]time.Duration{0: clusterLead, time.Hour: clusterLead - time.Hour, -time.Hour: clusterLead} {
+		meter := newPauseMeter()
+		meter.addSample(pauseSampleInterval, 0, 0)
+		meter.addSample(2*pauseSampleInterval, earlierGain, clusterLead)
+		meter.addSample(3*pauseSampleInterval, earlierGain+2*time.Hour, clusterLead)
+		require.Equal(t, expectedLead, meter.getArrival().clusterLead, "gain of %v", earlierGain)
+	}
+}
