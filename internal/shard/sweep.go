@@ -15,6 +15,10 @@ const (
 	sweepWindowCount, sweepCountPerOperation = 512, 2
 	// sweepReservationMs bounds the time for which a sweep counts in the window.
 	sweepReservationMs = 100
+	// With slow commits, the window instead has sweepCountPerCommitMs records per millisecond of the fastest one.
+	sweepCountPerCommitMs = 192
+	// A backlog of due records ends once no sweep has left one for backlogEndMs.
+	backlogEndMs = 1000
 )
 
 // sweepWindow keeps the sweeps of a worker's shards from filling the queues that they share with requests. See journal/mass-expiry.md.
@@ -22,17 +26,31 @@ const (
 // Invariants:
 //   - reservedCount is the sum of that of the leaders' sweepers. A sweep counts from its scan until its entry is applied.
 //   - Shards begin their sweeps in turn. One that cannot read or commit delays the others for about sweepReservationMs.
+//   - The window covers the time that a commit takes without a backlog, so slow syncs and long round trips do not bound the rate of
+//     sweeps. It does not grow during a backlog, whose own queues lengthen the commits.
 type sweepWindow struct {
 	queue         fifo.Queue[*Shard]
 	reservedCount int
+	// minCommitMs is the last commit of a sweep, or the fastest one during a backlog, which lasts until backlogEndTime.
+	minCommitMs, backlogEndTime int64
+}
+
+// observeCommit takes times of Host.GetElapsedMilli.
+func (w *sweepWindow) observeCommit(proposalTime, now int64, hasBacklog bool) {
+	if durationMs := min(now-proposalTime, sweepReservationMs); now >= w.backlogEndTime || durationMs < w.minCommitMs {
+		w.minCommitMs = durationMs
+	}
+	if hasBacklog {
+		w.backlogEndTime = now + backlogEndMs
+	}
+}
+
+func (w *sweepWindow) getLimit(l *workerLoad) int {
+	return max(sweepWindowCount, sweepCountPerCommitMs*int(w.minCommitMs)) + sweepCountPerOperation*l.operationCount
 }
 
 func (w *sweepWindow) releaseRecords(owner *sweeper) {
 	w.reservedCount, owner.reservedCount = w.reservedCount-owner.reservedCount, 0
-}
-
-func (l *workerLoad) getSweepWindowCount() int {
-	return sweepWindowCount + sweepCountPerOperation*l.operationCount
 }
 
 // sweeper runs the on_expiry of the records that no request reads, and the steps of erasures. A sweep is a task
@@ -47,6 +65,9 @@ type sweeper struct {
 	reservedCount int
 	releaseTime   int64
 	isQueued      bool
+	// hasProposal is set while the entry that the last sweep has proposed at proposalTime is not applied.
+	hasProposal  bool
+	proposalTime int64
 }
 
 // canExpireRecords reports whether a ready leader may log the effects of on_expiry now.
@@ -67,11 +88,15 @@ func (s *Shard) startSweep() {
 	if w := &l.sweeper; w.reservedCount > 0 && (w.task == nil && l.appliedCount >= w.minAppliedCount || s.host.GetElapsedMilli() >= w.releaseTime) {
 		window.releaseRecords(w)
 	}
+	if w := &l.sweeper; w.hasProposal && l.appliedCount >= w.minAppliedCount {
+		w.hasProposal = false
+		window.observeCommit(w.proposalTime, s.host.GetElapsedMilli(), s.isSweepDue())
+	}
 	if !l.sweeper.isQueued && s.isSweepDue() {
 		l.sweeper.isQueued = true
 		window.queue.Push(s)
 	}
-	for window.queue.GetCount() > 0 && window.reservedCount < s.scratch.load.getSweepWindowCount() {
+	for window.queue.GetCount() > 0 && window.reservedCount < window.getLimit(&s.scratch.load) {
 		next := window.queue.Pop()
 		if next.leader != nil {
 			next.leader.sweeper.isQueued = false
@@ -102,7 +127,7 @@ func (s *Shard) resumeSweep(task *Task, err error) {
 		l.sweeper.task, l.sweeper.retryTime = nil, s.host.GetElapsedMilli()+sweepRetryDelayMs
 		return
 	}
-	now := s.getEntryTime()
+	now, sealedCount := s.getEntryTime(), l.sealedCount
 	l.evaluator.SetClockBounds(s.getClockBounds())
 	isDone := l.evaluator.ExpireRecords(&task.Task, now, &s.scratch.Evaluation)
 	s.proposeEntry()
@@ -121,6 +146,7 @@ func (s *Shard) resumeSweep(task *Task, err error) {
 	}
 	l.evaluator.FinishSweep(&task.Task)
 	l.sweeper.task, l.sweeper.minAppliedCount = nil, l.sealedCount
+	l.sweeper.hasProposal, l.sweeper.proposalTime = sealedCount < l.sealedCount, s.host.GetElapsedMilli()
 	s.startSweep()
 }
 

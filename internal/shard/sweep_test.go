@@ -1,13 +1,16 @@
 package shard
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/shardtime"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -79,17 +82,54 @@ func TestSweepWindow_GrowsWithTheOperationsInProgress(t *testing.T) {
 	require.False(t, slices.ContainsFunc(groups, lacksSweep))
 	leader.StartTasks(testQuotaBytes)
 	last.runUntilIdle(connectAll)
-	require.Equal(t, sweepWindowCount, leader.scratch.load.getSweepWindowCount())
+	require.Equal(t, sweepWindowCount, leader.scratch.sweeps.getLimit(&leader.scratch.load))
 }
 
-// The latency of commits therefore bounds the rate of a worker's sweeps. See journal/mass-expiry.md.
-func TestExpectedFailure_SweepLeavesTheWindowBeforeItsEntryCommits(t *testing.T) {
-	finished := startDueShards(t)[0].hosts[1].replica
-	task := new(Task)
-	task.Initialize(1, 1, &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Put, Key: []byte("{q}/key"), Value: []byte("1")}}})
-	finished.SubmitTask(task)
-	finished.StartTasks(testQuotaBytes)
-	finished.ResumeTask(finished.leader.sweeper.task, nil)
-	require.Less(t, finished.leader.appliedCount, finished.leader.sweeper.minAppliedCount)
-	require.NotZero(t, finished.leader.sweeper.reservedCount)
+// timerView has the unflushed records within the bounds of a sweep.
+type timerView struct {
+	state *kv.State
+	task  *Task
+}
+
+func (v timerView) WalkStep(_ shardtime.Time, visit func(key, record []byte) bool) (lastKey []byte, _ error) {
+	lower, upper := v.task.GetScanBounds()
+	for key, record := range v.state.GetMemtables()[0].ListEntries() {
+		if bytes.Compare(key, lower) >= 0 && bytes.Compare(key, upper) < 0 && !visit(key, record) {
+			break
+		}
+	}
+	return nil, nil
+}
+
+// proposeSweep completes the scan of the leader's sweep, and commits nothing.
+func proposeSweep(t *testing.T, g *testGroup) {
+	replica := g.hosts[1].replica
+	task := replica.leader.sweeper.task
+	_, err := task.RunScan(timerView{replica.state, task})
+	require.NoError(t, err)
+	// The tables are empty.
+	replica.scratch.Evaluation.MayContain = func([]byte) bool { return false }
+	replica.ResumeTask(task, nil)
+	require.Less(t, replica.leader.appliedCount, replica.leader.sweeper.minAppliedCount)
+}
+
+// Otherwise the latency of commits would bound the rate of a worker's sweeps.
+func TestSweepWindow_GrowsWithTheLatencyOfCommits(t *testing.T) {
+	for commitMs, hasWaitingSweep := range map[int64]bool{1: true, 30: false} {
+		groups := startDueShards(t)
+		proposeSweep(t, groups[0])
+		groups[0].elapsedMilli += commitMs
+		groups[0].runUntilIdle(connectAll)
+		require.Equal(t, hasWaitingSweep, slices.ContainsFunc(groups[1:], lacksSweep), "after a commit of %d ms", commitMs)
+	}
+}
+
+func TestSweepWindow_DoesNotGrowWithTheCommitsThatItsBacklogDelays(t *testing.T) {
+	var window sweepWindow
+	window.observeCommit(0, 1, true)
+	window.observeCommit(1, 50, false)
+	window.observeCommit(50, 100, true)
+	require.Equal(t, sweepWindowCount, window.getLimit(new(workerLoad)))
+	window.observeCommit(70+backlogEndMs, 100+backlogEndMs, true)
+	require.Equal(t, 30*sweepCountPerCommitMs, window.getLimit(new(workerLoad)))
 }
