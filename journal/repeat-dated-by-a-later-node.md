@@ -1,7 +1,7 @@
 ---
 kind: bug
 area: retries
-status: open
+status: current
 supersedes: [repeat-dated-on-arrival.md]
 ---
 # A repeat within its retention ends as unknown if a later clock has dated it
@@ -21,9 +21,16 @@ supersedes: [repeat-dated-on-arrival.md]
 
 The second row was the first guess, and was wrong. The original run has no record of its clocks, so this cause is sufficient, but not proven for it. A stall of the client before it dated the call has the same effect.
 
-**Not fixed.** The answer is never wrong, and nothing applies twice. The earlier entry has the rejected options. Only a decline within the clocks' difference of the end of its retention is affected.
+**Fix.** A decline after the retention was unknown because an earlier transmission could outlast the record and then apply. `extendGrace` already prevents that for calls within the retention.
+It now also does so for a call with a retry deadline that starts up to 20 s later, which is the most by which its clock can be ahead. That call gets the decline or the mismatch.
 
-**Test.** `TestExpectedFailure_RepeatWithinRetentionGetsItsDeclineFromAnyClient`.
+The earlier entry had rejected those 20 s, because a record of format version 3 lacks them. That concerns a stored success, which extends nothing, and `is_past_retention` is therefore unchanged.
+So a call that is dated too late and also loses its first answer still ends as unknown.
+
+**Cost.** Repeats can keep the key of a declined write in use for 20 s longer. HTTP and unary calls that the network holds beyond the retention now get their decline too.
+
+**Tests.** `TestRepeat_WithinRetentionGetsItsDeclineFromAnyClient` and `TestIdempotency_DeclinesARepeatThatALaterClockHasDatedAfterTheRetention` fail without the fix. Two tests had required the unknown answer within those 20 s.
+`TestRepeat_HeldBeyondTheRetentionGetsItsDecline` now requires the decline, and `TestIdempotency_KeepsADeclineUntilEarlierTransmissionsHaveEnded` dates its delayed transmission 20 s later.
 
 ## Other open entries
 

@@ -44,12 +44,15 @@ func (e *Evaluator) evaluateIdempotent(task *Task, scratch *Scratch) *onelogv1.R
 		// No call starts after the present, so the clock that has dated it is ahead by that difference.
 		datingErrorMs := min(callStart-min(callStart, e.getMeasuredTime()), maxDatingErrorMs)
 		// An imported record names no grace period.
-		response.IsPastRetention = callStart-datingErrorMs+cmp.Or(stored.Version-1, graceMs) > stored.ExpiresAt
+		neededExpiry := callStart - datingErrorMs + cmp.Or(stored.Version-1, graceMs)
+		response.IsPastRetention = neededExpiry > stored.ExpiresAt
 		if response.Outcome == request.Applied && response.Resolution == nil || response.Resolution.GetOutcome() == request.Applied {
 			return response
 		}
 		// The caller may have sent this write before. That transmission can outlast the record, and then apply.
-		if response.IsPastRetention && stored.Version > 1 {
+		// extendGrace prevents that for a dated call, which may have started within the retention if its clock is ahead.
+		mayBeWithinRetention := task.Request.RetryDeadlineMs != 0 && neededExpiry <= stored.ExpiresAt+maxDatingErrorMs
+		if response.IsPastRetention && stored.Version > 1 && !mayBeWithinRetention {
 			return &onelogv1.Response{Outcome: request.Unknown, Error: request.NewPastRetentionError()}
 		}
 		if !replaysOnly {

@@ -81,8 +81,9 @@ func TestIdempotency_KeepsADeclineUntilEarlierTransmissionsHaveEnded(t *testing.
 			shard := newTimedShard(t)
 			shard.applyAttempt(0, shard.startDebit(-1))
 			shard.applyAttempt(shortRetentionMs-1, shard.startCall("credit", 100, shortRetentionMs))
+			// The repeat arrives so late that no clock's error explains the date of the delayed transmission.
 			repeat := shard.startDebit(laterDelta)
-			shard.now += 5000
+			shard.now += maxDatingErrorMs + 5000
 			delayed := shard.startDebit(laterDelta)
 			if delayMs > minGraceMs {
 				delayed.RetryDeadlineMs += 2 * clock.MaxDeviationMs
@@ -94,6 +95,25 @@ func TestIdempotency_KeepsADeclineUntilEarlierTransmissionsHaveEnded(t *testing.
 
 			shard.now += minExtensionMs - delayMs
 			require.Equal(t, 100+laterDelta, shard.applyAttempt(0, shard.startDebit(laterDelta)).Results[0].Counter, "the key is free again")
+		}
+	}
+}
+
+func TestIdempotency_DeclinesARepeatThatALaterClockHasDatedAfterTheRetention(t *testing.T) {
+	for _, leadMs := range []uint64{100, maxDatingErrorMs} {
+		for _, delayMs := range []uint64{0, minGraceMs - 1, minExtensionMs - 1} {
+			shard := newTimedShard(t)
+			decline := shard.applyAttempt(0, shard.startDebit(-1))
+			shard.applyAttempt(shortRetentionMs-1, shard.startCall("credit", 100, shortRetentionMs))
+			repeat := shard.startDebit(-1)
+			repeat.RetryDeadlineMs += leadMs
+			shard.now += leadMs
+			delayed := shard.startDebit(-1)
+			delayed.RetryDeadlineMs += maxDatingErrorMs
+			require.Equal(t, decline.Outcome, shard.applyAttempt(0, repeat).Outcome)
+			shard.flushAll()
+			shard.restartShard()
+			require.NotEqual(t, request.Applied, shard.applyAttempt(delayMs, delayed).Outcome, "lead %d ms, delay %d ms", leadMs, delayMs)
 		}
 	}
 }
@@ -251,7 +271,9 @@ func TestRepeat_DatedByALaterClockGetsItsDeclineWithinTheRetention(t *testing.T)
 		shard.applyAttempt(shortRetentionMs-1, shard.startCall("credit", 100, shortRetentionMs))
 		repeat := shard.startDebit(-1)
 		repeat.RetryDeadlineMs += 2 * clock.MaxDeviationMs
-		require.Equal(t, decline.Outcome, shard.applyAttempt(0, repeat.CloneVT()).Outcome)
+		response := shard.applyAttempt(0, repeat.CloneVT())
+		require.Equal(t, decline.Outcome, response.Outcome)
+		require.False(t, response.IsPastRetention)
 		require.NotEqual(t, request.Applied, shard.applyAttempt(delayMs, repeat).Outcome, "delay %d ms", delayMs)
 	}
 }

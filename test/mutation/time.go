@@ -53,7 +53,7 @@ var timeMutations = []mutation{
 	},
 	{
 		name:         "later_clock_ends_retention",
-		replacements: []replacement{{"internal/kv/idempotency.go", "callStart-datingErrorMs", "callStart-0*datingErrorMs"}},
+		replacements: []replacement{{"internal/kv/idempotency.go", "callStart - datingErrorMs", "callStart - 0*datingErrorMs"}},
 		tests:        []testName{{"internal/kv", "TestRepeat_DatedByALaterClockGetsItsDeclineWithinTheRetention"}},
 	},
 	{

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -68,9 +69,9 @@ func TestHeldCopy_ThatArrivesWithinTheRetentionAppliesNoWriteAgain(t *testing.T)
 	})
 }
 
-func TestRepeat_HeldBeyondTheRetentionGetsItsDeclineOnlyIfItsCallerDatesIt(t *testing.T) {
+func TestRepeat_HeldBeyondTheRetentionGetsItsDecline(t *testing.T) {
 	const retention, delay = 500 * time.Millisecond, 250 * time.Millisecond
-	for name, expectedErr := range map[string]error{"client": client.ErrConditionFailed, "unary": client.ErrUnknown} {
+	for _, name := range []string{"client", "unary"} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, newOptions(), func(s *simulation, leader *simNode, _ []*simNode) {
 				s.stopWorkload()
@@ -98,8 +99,43 @@ func TestRepeat_HeldBeyondTheRetentionGetsItsDeclineOnlyIfItsCallerDatesIt(t *te
 					}
 				}
 				setDelay(delay)
-				require.ErrorIs(s.t, sendDebit(s.ctx), expectedErr)
+				require.ErrorIs(s.t, sendDebit(s.ctx), client.ErrConditionFailed)
 				setDelay(0)
+			})
+		})
+	}
+}
+
+func TestRepeat_WithinRetentionGetsItsDeclineFromAnyClient(t *testing.T) {
+	const retention, margin, delay = 500 * time.Millisecond, 53 * time.Millisecond, 78 * time.Millisecond
+	for _, offset := range []time.Duration{0, 200 * time.Millisecond} {
+		t.Run(offset.String(), func(t *testing.T) {
+			runScenario(t, newOptions(), func(s *simulation, leader *simNode, followers []*simNode) {
+				s.stopWorkload()
+				// Cluster time is the median over a node and its peers, so only that of followers[0] has the offset.
+				s.setSteadyClocks(offset, followers[:2]...)
+				s.fabric.Partition(getHosts(followers[0]), getHosts(followers[2:]...))
+				time.Sleep(5 * time.Second)
+				connectClient := func(machine *simNode, host string) *client.Client {
+					created, err := client.New(s.ctx, client.Config{
+						Endpoints: []string{s.getEndpoints()[slices.Index(s.nodes, machine)]}, ClusterID: s.getClusterID(), DialContext: s.fabric.Start(host).Dial,
+					})
+					require.NoError(s.t, err)
+					require.NoError(s.t, client.GetError(created.Do(s.ctx, newIncrement(s.getKey(testedShard, host)))))
+					return created
+				}
+				// Each client dates its calls by the cluster time of its endpoint.
+				first, second := connectClient(leader, "first"), connectClient(followers[0], "second")
+				defer first.Close()
+				defer second.Close()
+
+				debit := newIncrement(s.getKey(testedShard, "balance"))
+				debit.Operations[0].Delta, debit.Operations[0].Min, debit.Idempotency = -1, new(int64(0)), newIdempotency(0, retention)
+				startTime := time.Now()
+				require.ErrorIs(s.t, client.GetError(first.Do(s.ctx, debit.CloneVT())), client.ErrConditionFailed)
+				time.Sleep(time.Until(startTime.Add(retention - margin)))
+				s.fabric.SetHostFaults("second", simnet.HostFaults{Delay: delay})
+				require.ErrorIs(s.t, client.GetError(second.Do(s.ctx, debit.CloneVT())), client.ErrConditionFailed)
 			})
 		})
 	}
