@@ -12,8 +12,9 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-// maxErasureCount bounds the partitions that a shard erases at once. Further requests wait.
-const maxErasureCount = 16
+// maxErasureCount bounds the partitions that a shard erases at once, and maxRunnableErasureCount those of them that wait for no
+// transaction. Their steps run in sequence, and a cut waits for all of them. Further requests wait.
+const maxErasureCount, maxRunnableErasureCount = 16, 2
 
 // erasureKeyFormatVersion is the first format version with tagKeyedErasure.
 const erasureKeyFormatVersion = 6
@@ -70,11 +71,16 @@ func (s *State) applyErasure(next *effect) (err error) {
 	if next.tag == tagNoErasure {
 		s.erasureKeys = slices.DeleteFunc(slices.Clone(s.erasureKeys), func(key *nodev1.ErasureKey) bool { return bytes.Equal(key.PartitionKey, next.key) })
 		// The results of sessions name no partition, so they keep its values until they expire.
-		previousEnd := s.erasureEndMs
-		s.extendErasureEnd(max(s.time.Deadline, s.sessions.getLastExpiry()) + 1)
-		s.extendErasureEnd(previousEnd + 1)
+		s.advanceErasureEnd(max(s.time.Deadline, s.sessions.getLastExpiry()))
 	}
 	return err
+}
+
+// advanceErasureEnd moves the erasure end beyond both its present value and timeMs, which starts another purge.
+func (s *State) advanceErasureEnd(timeMs uint64) {
+	previousEnd := s.erasureEndMs
+	s.extendErasureEnd(timeMs + 1)
+	s.extendErasureEnd(previousEnd + 1)
 }
 
 // findErasureKey returns the idempotency key of a listed partition's erasure, or nil.
@@ -113,7 +119,8 @@ func (e *Evaluator) HasErasure() bool { return len(e.erasures) > 0 || len(e.stat
 
 // MustAwaitErasure reports whether the task cannot be evaluated before an erasure has ended.
 func (e *Evaluator) MustAwaitErasure(task *Task) bool {
-	return e.erasures.containsRequest(task.Request) || len(e.erasures) >= maxErasureCount && request.IsErase(task.Request)
+	isFull := len(e.erasures) >= min(maxRunnableErasureCount+e.waitingErasureCount, maxErasureCount)
+	return e.erasures.containsRequest(task.Request) || isFull && request.IsErase(task.Request)
 }
 
 func (e *Evaluator) executeErase(task *Task) *onelogv1.Response {

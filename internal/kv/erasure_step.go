@@ -12,7 +12,7 @@ import (
 // maxErasureReadSize bounds the records that one step of an erasure reads.
 const maxErasureReadSize = 16 << 20
 
-// erasedKinds are the kinds of records that an erasure passes, in this order.
+// erasedKinds are the kinds of records that an erasure passes, in this order. From markerFormatVersion, it leaves the timers to a timerCleanup.
 var erasedKinds = [...]keyspace.Kind{keyspace.KindData, keyspace.KindIdempotency, keyspace.KindTimer}
 
 // erasurePosition is how far the present term has come with an erasure. A new term starts again, and finds only what remains.
@@ -35,12 +35,18 @@ type erasureStep struct {
 
 // findErasure reports whether an erasure can take a step, and sets the position to it. No step is unapplied.
 func (e *Evaluator) findErasure() bool {
-	for _, partitionKey := range e.state.erasures {
-		if e.erasurePosition.partitionKey == nil && e.erasures.findPartition(partitionKey) >= 0 && !e.hasTransactionIn(partitionKey) {
-			e.erasurePosition = erasurePosition{partitionKey: partitionKey}
-		}
+	if e.erasurePosition.partitionKey != nil {
+		return true
 	}
-	return e.erasurePosition.partitionKey != nil
+	e.waitingErasureCount = 0
+	for _, partitionKey := range e.state.erasures {
+		if e.erasures.findPartition(partitionKey) >= 0 && !e.hasTransactionIn(partitionKey) {
+			e.erasurePosition = erasurePosition{partitionKey: partitionKey}
+			return true
+		}
+		e.waitingErasureCount++
+	}
+	return false
 }
 
 // hasTransactionIn reports whether a transaction locks a key of a partition, or has a commit there that is not applied.
@@ -134,11 +140,16 @@ func (e *Evaluator) logErasureStep(step *erasureStep, now uint64, scratch *Scrat
 		scratch.key, scratch.record = append(scratch.key[:0], change[0]...), append(scratch.record[:0], change[1]...)
 		e.logRecord(scratch)
 	}
-	if position.kindIndex == len(erasedKinds) || erasedKinds[position.kindIndex] == keyspace.KindTimer && len(e.state.timerPrefix) == 0 {
+	isAtTimers := position.kindIndex < len(erasedKinds) && erasedKinds[position.kindIndex] == keyspace.KindTimer
+	needsMarker := isAtTimers && len(e.state.timerPrefix) > 0 && e.host.GetFormatVersion() >= markerFormatVersion
+	if position.kindIndex == len(erasedKinds) || isAtTimers && len(e.state.timerPrefix) == 0 || needsMarker {
 		if bytes.Equal(keyspace.GetPartitionKey(e.timers.blockedKey), position.partitionKey) {
 			e.timers.blockedKey = nil
 		}
 		e.OpenEntry(now)
+		if needsMarker {
+			e.logMarker(position.partitionKey, scratch)
+		}
 		e.logErasure(tagNoErasure, position.partitionKey, nil)
 		position = erasurePosition{}
 	}

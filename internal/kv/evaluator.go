@@ -63,10 +63,13 @@ type Evaluator struct {
 	// minAppendVersion is above the keys that appends of this term have found in the tables.
 	minAppendVersion uint64
 	timers           sweepState
+	cleanup          timerCleanup
 	// suspension and erasures include the proposals.
 	suspension      *nodev1.Suspension
 	erasures        erasureList
 	erasurePosition erasurePosition
+	// waitingErasureCount of the erasures waited for a transaction when the last one was chosen.
+	waitingErasureCount int
 	// importFence is immutable, or nil.
 	importFence *nodev1.ImportFence
 	graceBounds graceBounds

@@ -161,6 +161,10 @@ func (e *Evaluator) expireRecord(task *expiryTask, owner *Task, now uint64, scra
 		return false
 	}
 	current, key, isBlocked := scratch.records[0], task.Request.Operations[0].Key, false
+	if owner.IsSweep() && owner.expiries.sweep.cleanup != nil {
+		e.deleteStaleTimer(task.timerKey, current, now, scratch)
+		return true
+	}
 	if isDue(current, now) && !e.erasures.containsKey(key) {
 		if e.isSuspended(current) {
 			e.timers.suspendedKey = key

@@ -99,10 +99,8 @@ type RecordWalker interface {
 // ScanRecords reads one page, in one step, from a view of GetScanBounds that was
 // taken at shardTime. It runs outside the worker.
 func (t *Task) ScanRecords(view RecordWalker, shardTime shardtime.Time, now uint64) (*onelogv1.Response, ReadStatus, error) {
-	if t.IsSweep() && t.expiries.sweep.erasure != nil {
-		return nil, ReadDone, t.expiries.sweep.erasure.scanPartition(view, shardTime)
-	} else if t.IsSweep() {
-		return nil, ReadDone, t.expiries.scanTimers(view, shardTime)
+	if t.IsSweep() {
+		return nil, ReadDone, t.expiries.scanSweep(view, shardTime)
 	}
 	limit := cmp.Or(int(t.Request.Scan.Limit), defaultScanLimit)
 	response := &onelogv1.Response{Outcome: onelogv1.Outcome_OUTCOME_APPLIED, IsRanged: request.IsRanged(t.Request.Scan)}

@@ -136,6 +136,8 @@ func (s *State) ApplyEntry(entry []byte) (checksumRequested bool, err error) {
 			if err != nil {
 				return false, err
 			}
+		} else if keyspace.GetKind(next.key) == keyspace.KindTimer && isMarker(next.key) {
+			s.advanceErasureEnd(s.time.Deadline)
 		}
 		s.active.Put(next.key, next.record)
 		s.hasDeletions = s.hasDeletions || len(next.record) == 0

@@ -28,6 +28,15 @@ const (
 	minSweepLimit = 16
 )
 
+type sweepKind uint8
+
+const (
+	sweepOfTimers sweepKind = iota
+	sweepOfErasure
+	sweepOfCleanup
+	sweepKindCount
+)
+
 // sweepState is the position of a leader in the shard's timers. A timer is a record that asks the leader to
 // examine a key at a time. It is harmless if the key has changed, so no write of that key has to find it.
 //
@@ -37,8 +46,8 @@ type sweepState struct {
 	// position is a timer's engine key without the prefix, or nil before the first sweep.
 	position                 []byte
 	blockedKey, suspendedKey []byte
-	// wasErasure is set if the last sweep was a step of an erasure. The two kinds alternate while both are due.
-	wasErasure bool
+	// lastKind is that of the last sweep. The kinds that are due take turns.
+	lastKind sweepKind
 	// foundCount is the number of due timers that the last scan of them has found.
 	foundCount int
 	// retryCount failed attempts are repeated at retryTimeMs, and none later.
@@ -50,13 +59,15 @@ type sweepState struct {
 type sweepRange struct {
 	lower, upper []byte
 	now          uint64
-	// scanTimers takes up to limit timers, and sets foundCount and nextPosition.
+	// scanTimers takes up to limit timers, and sets foundCount, hasMarker and nextPosition.
 	limit, foundCount int
+	hasMarker         bool
 	nextPosition      []byte
 	// lockedKeys are the due records whose expiry has met a lock.
 	lockedKeys [][]byte
-	// erasure is set if the sweep is a step of an erasure instead.
+	// One of erasure and cleanup is set if the sweep is a step of that instead.
 	erasure *erasureStep
+	cleanup *timerCleanup
 }
 
 func encodeTimerTime(timeMs uint64) []byte { return binary.BigEndian.AppendUint64(nil, timeMs) }
@@ -64,6 +75,10 @@ func encodeTimerTime(timeMs uint64) []byte { return binary.BigEndian.AppendUint6
 func getTimerTime(timerKey []byte) uint64 {
 	return binary.BigEndian.Uint64(timerKey[keyspace.PrefixSize:])
 }
+
+func getTimerSlot(timerKey []byte) uint16 { return binary.BigEndian.Uint16(timerKey) }
+
+func getTimerEnd(prefix []byte) []byte { return slices.Concat(prefix, encodeTimerTime(math.MaxUint64)) }
 
 // startTimer accompanies the put of a record with on_expiry.
 func (e *Evaluator) startTimer(task *Task, key []byte, record keyspace.Record, scratch *Scratch) {
@@ -90,6 +105,12 @@ func (e *Evaluator) logTimer(slot uint16, timeMs uint64, key []byte, scratch *Sc
 	e.logRecord(scratch)
 }
 
+func (e *Evaluator) deleteTimer(timerKey []byte, now uint64, scratch *Scratch) {
+	e.OpenEntry(now)
+	scratch.key, scratch.record = append(scratch.key[:0], timerKey...), scratch.record[:0]
+	e.logRecord(scratch)
+}
+
 // endTimer deletes a timer whose key was examined at now, and starts another unless retryIntervalMs is 0.
 func (e *Evaluator) endTimer(timerKey []byte, retryIntervalMs, now uint64, scratch *Scratch) {
 	if timeMs := getTimerTime(timerKey); timeMs > now {
@@ -97,16 +118,14 @@ func (e *Evaluator) endTimer(timerKey []byte, retryIntervalMs, now uint64, scrat
 		e.state.coverTimer(timeMs)
 		return
 	}
-	e.OpenEntry(now)
-	scratch.key, scratch.record = append(scratch.key[:0], timerKey...), scratch.record[:0]
-	e.logRecord(scratch)
+	e.deleteTimer(timerKey, now, scratch)
 	if retryIntervalMs != 0 {
 		// The rounding merges the timers of one key.
 		retryTimeMs := (now/retryIntervalMs + 1) * retryIntervalMs
 		if retryIntervalMs == expiryRetryIntervalMs {
 			retryTimeMs = e.timers.scheduleRetry(retryTimeMs)
 		}
-		e.logTimer(binary.BigEndian.Uint16(timerKey), retryTimeMs, timerKey[timerKeyOffset:], scratch)
+		e.logTimer(getTimerSlot(timerKey), retryTimeMs, timerKey[timerKeyOffset:], scratch)
 	}
 }
 
@@ -138,6 +157,9 @@ func (s *State) applyTimer(timerKey []byte) error {
 	if len(s.timerPrefix) == 0 {
 		s.timerPrefix = bytes.Clone(timerKey[:keyspace.PrefixSize])
 	}
+	if isMarker(timerKey) {
+		return nil
+	}
 	timeMs := getTimerTime(timerKey)
 	s.coverTimer(timeMs)
 	if timeMs > s.time.Deadline {
@@ -153,19 +175,26 @@ func (s *State) coverTimer(timeMs uint64) {
 // MayNeedSweep reports whether the shard has ever had a record with on_expiry, or is erasing a partition.
 func (s *State) MayNeedSweep() bool { return len(s.timerPrefix) > 0 || len(s.erasures) > 0 }
 
-// BeginSweep prepares a zero task as a scan of the timers or a step of an erasure, right after IsSweepDue. The caller
+// BeginSweep prepares a zero task as a scan of the timers, or a step of an erasure or a cleanup, right after IsSweepDue. The caller
 // takes the task's view before it applies another entry, and runs one sweep at a time.
 func (e *Evaluator) BeginSweep(task *Task, now uint64) {
-	prefix := e.state.timerPrefix
 	task.Request = &onelogv1.Request{Scan: &onelogv1.ScanRequest{}}
-	e.timers.wasErasure = e.erasurePosition.partitionKey != nil && (!e.timers.wasErasure || !e.isTimerDue(now))
-	if e.timers.wasErasure {
-		task.expiries = &expiryWork{sweep: e.newErasureSweep(e.host.GetEntrySizeLimit())}
-		return
+	task.expiries = &expiryWork{sweep: e.newSweep(now)}
+}
+
+func (e *Evaluator) newSweep(now uint64) *sweepRange {
+	for range sweepKindCount {
+		e.timers.lastKind = (e.timers.lastKind + 1) % sweepKindCount
+		if kind := e.timers.lastKind; kind == sweepOfErasure && e.erasurePosition.partitionKey != nil {
+			return e.newErasureSweep(e.host.GetEntrySizeLimit())
+		} else if kind == sweepOfCleanup && e.isCleanupDue() {
+			return e.newCleanupSweep()
+		} else if kind == sweepOfTimers && e.isTimerDue(now) {
+			break
+		}
 	}
-	task.expiries = &expiryWork{sweep: &sweepRange{
-		lower: slices.Concat(prefix, e.timers.position), upper: slices.Concat(prefix, encodeTimerTime(math.MaxUint64)), now: now, limit: e.GetSweepLimit(),
-	}}
+	prefix := e.state.timerPrefix
+	return &sweepRange{lower: slices.Concat(prefix, e.timers.position), upper: getTimerEnd(prefix), now: now, limit: e.GetSweepLimit()}
 }
 
 // GetSweepLimit returns the most records that the next sweep expires. It doubles while sweeps reach it.
@@ -173,10 +202,10 @@ func (e *Evaluator) GetSweepLimit() int {
 	return min(max(2*e.timers.foundCount, minSweepLimit), maxExpiryCount)
 }
 
-// IsSweepDue reports whether a timer may be due at now, or an erasure can continue. No sweep may be in progress.
+// IsSweepDue reports whether a timer may be due at now, or an erasure or a cleanup can continue. No sweep may be in progress.
 func (e *Evaluator) IsSweepDue(now uint64) bool {
 	hasErasure := e.findErasure()
-	return e.isTimerDue(now) || hasErasure
+	return e.isTimerDue(now) || hasErasure || e.isCleanupDue()
 }
 
 func (e *Evaluator) isTimerDue(now uint64) bool {
@@ -195,29 +224,63 @@ func (e *Evaluator) isTimerDue(now uint64) bool {
 
 // FinishSweep follows the ExpireRecords that has left no record of a sweep.
 func (e *Evaluator) FinishSweep(task *Task) {
-	if sweep := task.expiries.sweep; sweep.erasure == nil {
+	if sweep := task.expiries.sweep; sweep.cleanup != nil {
+		e.finishCleanupStep(sweep)
+	} else if sweep.erasure == nil {
 		e.timers.position, e.timers.foundCount = sweep.nextPosition, sweep.foundCount
+		e.cleanup.hasNewMarker = e.cleanup.hasNewMarker || sweep.hasMarker
 	}
 }
 
 // IsSweep reports whether the task comes from BeginSweep.
 func (t *Task) IsSweep() bool { return t.expiries != nil && t.expiries.sweep != nil }
 
-// scanTimers makes the keys of the first due timers pending. It runs outside the worker.
+// scanSweep runs outside the worker.
+func (w *expiryWork) scanSweep(view RecordWalker, shardTime shardtime.Time) error {
+	switch {
+	case w.sweep.erasure != nil:
+		return w.sweep.erasure.scanPartition(view, shardTime)
+	case w.sweep.cleanup != nil:
+		return w.scanStaleTimers(view, shardTime)
+	default:
+		return w.scanTimers(view, shardTime)
+	}
+}
+
+// scanTimers makes the keys of the first due timers pending.
 func (w *expiryWork) scanTimers(view RecordWalker, shardTime shardtime.Time) error {
-	nextKey := w.sweep.upper
-	lastKey, err := view.WalkStep(shardTime, func(key, _ []byte) bool {
-		timerKey := bytes.Clone(key)
-		if getTimerTime(timerKey) > w.sweep.now || len(w.pending) == w.sweep.limit {
-			nextKey = timerKey
+	return w.sweep.walkTimers(view, shardTime, func(key []byte) bool {
+		if getTimerTime(key) > w.sweep.now || len(w.pending) == w.sweep.limit {
 			return false
 		}
-		w.pending = append(w.pending, newExpiryTask(timerKey[timerKeyOffset:], timerKey))
+		if isMarker(key) {
+			w.sweep.hasMarker = true
+		} else {
+			w.addTimer(key)
+		}
 		return true
+	})
+}
+
+func (w *expiryWork) addTimer(key []byte) {
+	timerKey := bytes.Clone(key)
+	w.pending = append(w.pending, newExpiryTask(timerKey[timerKeyOffset:], timerKey))
+	w.sweep.foundCount++
+}
+
+// walkTimers sets nextPosition to the key for which visit returns false, or else to the end of the view's step.
+func (s *sweepRange) walkTimers(view RecordWalker, shardTime shardtime.Time, visit func(key []byte) bool) error {
+	nextKey := s.upper
+	lastKey, err := view.WalkStep(shardTime, func(key, _ []byte) bool {
+		isTaken := visit(key)
+		if !isTaken {
+			nextKey = bytes.Clone(key)
+		}
+		return isTaken
 	})
 	if lastKey != nil {
 		nextKey = slices.Concat(lastKey, []byte{0})
 	}
-	w.sweep.nextPosition, w.sweep.foundCount = nextKey[keyspace.PrefixSize:], len(w.pending)
+	s.nextPosition = nextKey[keyspace.PrefixSize:]
 	return err
 }

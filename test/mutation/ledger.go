@@ -40,6 +40,16 @@ var ledgerMutations = []mutation{
 		tests:        []testName{{"internal/kv", "TestResume_RunsNoOnExpiryWhileAPartWaits"}},
 	},
 	{
+		name:         "cleanup_deletes_timer_of_new_hold",
+		replacements: []replacement{{"internal/kv/stale_timer.go", "len(current.Extension) == 0 ||", "true ||"}},
+		tests:        []testName{{"internal/kv", "TestTimerCleanup_KeepsTheTimerOfAHoldFromAfterTheErasure"}},
+	},
+	{
+		name:         "cleanup_deletes_new_marker",
+		replacements: []replacement{{"internal/kv/stale_timer.go", "delete(e.cleanup.partitionKeys, string(partitionKey))", ""}},
+		tests:        []testName{{"internal/kv", "TestTimerCleanup_RunsAgainForAPartitionThatIsErasedAgainMeanwhile"}},
+	},
+	{
 		name:         "erasure_overtakes_intents",
 		replacements: []replacement{{"internal/kv/erasure_step.go", " && !e.hasTransactionIn(partitionKey)", ""}},
 		tests:        []testName{{"internal/kv", "TestErasure_WaitsForTheIntentsOfItsPartition"}},

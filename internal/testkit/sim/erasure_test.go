@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -206,5 +207,38 @@ func TestErasure_OrdersItselfAmongTransactionsAcrossShards(t *testing.T) {
 		}
 		stop()
 		require.Greater(s.t, appliedCount.Load(), int64(20))
+	})
+}
+
+// A cut waits for all erasures that have begun, and holds decisions for less time than 16 of them take.
+func TestFeed_HasCutsWhileAJobErasesSmallPartitions(t *testing.T) {
+	const callerCount, jobDuration, maxCutInterval = 32, 15 * time.Second, 5 * time.Second
+	options := newFeedOptions()
+	options.nodeCount, options.shardCount, options.maxLogLatency = 3, 1, 30*time.Millisecond
+	runIdleCluster(t, options, func(s *simulation) {
+		s.createWorkload()
+		replica := s.readFirstCursor()
+		ctx, cancel := context.WithTimeout(s.ctx, jobDuration)
+		var group sync.WaitGroup
+		defer group.Wait()
+		defer cancel()
+		var erasureCount atomic.Int64
+		for caller := range callerCount {
+			group.Go(func() {
+				for index := 0; ctx.Err() == nil; index++ {
+					key := fmt.Appendf(nil, "{%d:%d}/name", caller, index)
+					s.clients[0].Do(ctx, newPut(key, "name"))
+					if client.GetError(s.clients[0].Do(ctx, newRequest(&onelogv1.Operation{Type: request.Erase, Key: key}))) == nil {
+						erasureCount.Add(1)
+					}
+				}
+			})
+		}
+		for ctx.Err() == nil {
+			startTime := time.Now()
+			require.NoError(s.t, s.readFeedUntilCut(replica, client.FeedOptions{}))
+			require.Less(s.t, time.Since(startTime), maxCutInterval)
+		}
+		require.Greater(s.t, erasureCount.Load(), int64(callerCount))
 	})
 }
