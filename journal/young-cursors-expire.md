@@ -24,13 +24,27 @@ So it stops before it adds the replacement, and all shards wait together. The fi
 A shard that needs a repair never waits. At first one missed poll counted as that, and a second check expired a cursor with a restart of 5 s. Now only a dead, draining or replaced node does. Only feeds and archives count. When every reader did, a `node remove` waited five minutes after a finished export. When only feeds did, an archive that was stopped for 5 s during a `node add` had a gap.
 `node add` returns when only such waits remain, and `drain` and `remove` wait. Replacing fewer than all replicas of a shard normally waits for nothing.
 
-Three cases remain as known issues, in `restart_of_retaining_node_expires_cursor.py`. Each needs the node of the last old replica to be down:
+## While the last old replica is down
 
-| Case | Why the obvious fix was not taken |
+A further independent check by a model expired a cursor of 30 s by stopping the node of the last old replica for 8 s. A reader gave up after 5 s, a draining node that was down was replaced at once, and a new controller knew of no wait.
+All three had one cause: only the silent replica knew that it retained anything.
+
+| Option | Outcome |
 |---|---|
-| A reader needs the old log meanwhile, and most replicas lack it for 5 s | Waiting for every silent replica would stall an archive that has really lost its log, until that node is dead |
-| The node is draining | A drain of a node that is down asks for its replacement, which a wait would delay |
-| The controller changes, and forgets the wait | The new one cannot tell whether the silent replica retains anything, so every such move would wait |
+| A reader waits for every silent replica | It stalls an archive that has really lost its log, until that node is dead |
+| Every move waits for a silent replica | It delays each drain of a broken node |
+| A new replica reports that it never had the entry | It needs a stored index of its first snapshot, and tells the controller nothing |
+| A flag for a waiting move | While a consumer runs, the new replicas retain later entries, which hides that the silent one is the last with the earlier ones |
+| **The topology names the retaining nodes** | Chosen. It is written no later than the first exchange, and only if the move keeps a minority of them |
 
-Tests: `TestArchive_HasNoGapIfAllReplicasMoveWhileItIsStopped`, `TestStore_RetainsEachPositionForItsLeaseWhateverOtherReadersDo`, `TestFeed_RetainsACursorWhileOtherFeedsComeAndAdvance` and `TestFeed_KeepsItsCursorWhileAllReplicasMove`, with the mutations
+That also covers a finished move that has kept one old replica of three, which had the same bug. The list does not follow the reports, because logs at their budget take turns in having the earliest entry.
+
+**Cost.** The drain of a named node that goes down waits for up to 10.5 minutes with one replica less. A reader that has really lost its log learns that later while a named node is down. The end of the retention takes further topologies.
+A controller of `992f56b7` ignores the list.
+
+The script passed in all three forms, and `TestFeed_KeepsItsCursorWhileTheLastReplicaFromBeforeAMoveIsDown` replaces it. Its four cases fail without the fix.
+
+## Other tests
+
+`TestArchive_HasNoGapIfAllReplicasMoveWhileItIsStopped`, `TestStore_RetainsEachPositionForItsLeaseWhateverOtherReadersDo`, `TestFeed_RetainsACursorWhileOtherFeedsComeAndAdvance` and `TestFeed_KeepsItsCursorWhileAllReplicasMove`, with the mutations
 `move_ignores_archive`, `feed_releases_position_of_another` and `move_removes_retained_entries`. The test of a failed export now allows the lease to pass.

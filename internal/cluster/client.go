@@ -352,7 +352,7 @@ func (c *Client) getProgress(ctx context.Context) (Progress, error) {
 	for id, desired := range plan.Topology.Shards {
 		membership, target := survey.Shards[id].Membership, plan.Targets[uint32(id)]
 		if target != nil {
-			if survey.Shards[id].AwaitsReaders(plan.Topology, desired.NodeIds, target.NodeIds) {
+			if survey.Shards[id].AwaitsReaders(plan.Topology, uint32(id), target.NodeIds) {
 				progress.RetainedShardCount++
 			}
 			desired = target

@@ -23,7 +23,8 @@ const (
 	pollInterval = 20 * time.Millisecond
 	// retryInterval separates two rounds over the replicas of a shard, or over the publishers.
 	retryInterval = 250 * time.Millisecond
-	// While most replicas have truncated an entry, the reader waits this long for those that do not answer.
+	// While most replicas have truncated an entry, the reader waits this long for those that do not answer, and
+	// beyond that for those with planner.MayRetainEntries.
 	truncationTimeout = 5 * time.Second
 	// A call's timeout doubles each time that it expires, because a large response may take long on a slow link.
 	minCallTimeout, maxCallTimeout = time.Second, 32 * time.Second
@@ -230,10 +231,12 @@ func (r *Reader) changeSource(shard *followedShard, failure nodev1.ShardLog_Fail
 	if r.chooseSource(shard) {
 		return
 	}
-	truncatedCount, isRefused := 0, true
+	truncatedCount, isRefused, mayBeRetained := 0, true, false
 	for nodeID, failure := range shard.failures {
 		if failure == nodev1.ShardLog_FAILURE_TRUNCATED {
 			truncatedCount++
+		} else if planner.MayRetainEntries(r.client.GetTopology(), shard.id, nodeID) {
+			mayBeRetained = true
 		}
 		isRefused = isRefused && retry.IsPermanent(r.getSource(nodeID).lastError)
 	}
@@ -245,7 +248,7 @@ func (r *Reader) changeSource(shard *followedShard, failure nodev1.ShardLog_Fail
 		shard.outageTime = time.Now()
 	}
 	switch outage := time.Since(shard.outageTime); {
-	case truncatedCount == len(shard.failures), 2*truncatedCount > len(shard.failures) && outage > truncationTimeout:
+	case truncatedCount == len(shard.failures), 2*truncatedCount > len(shard.failures) && outage > truncationTimeout && !mayBeRetained:
 		r.endShard(shard, ErrTruncated)
 	case r.options.OutageTimeout != 0 && outage > r.options.OutageTimeout:
 		r.endShard(shard, ErrUnavailable)

@@ -36,6 +36,11 @@ var feedMutations = []mutation{
 		tests:        listFeedTest("KeepsItsCursorWhileAllReplicasMove"),
 	},
 	{
+		name:         "reader_abandons_retaining_node",
+		replacements: []replacement{{"internal/logreader/source.go", "mayBeRetained = true", "mayBeRetained = false"}},
+		tests:        listFeedTest("KeepsItsCursorWhileTheLastReplicaFromBeforeAMoveIsDown/reader"),
+	},
+	{
 		name:         "feed_omits_key_of_erasure",
 		replacements: []replacement{{"internal/kv/erasure_step.go", "e.state.findErasureKey(position.partitionKey)", "nil"}},
 		tests:        listFeedTest("HasTheIdempotencyKeyOfAnErasureAcrossCrashesOfItsLeader"),

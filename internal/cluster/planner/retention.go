@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -9,6 +10,13 @@ import (
 
 // A new replica starts from a snapshot, and lacks the earlier entries. So a move keeps the last published replica with the
 // entries that feeds and archives still need, until the nodes' retention of those has ended.
+//
+// A node that is down reports nothing, so Topology.RetainingNodes names those replicas for the next controller and for the readers.
+//
+// Invariants:
+//   - A topology that leaves a shard's retained entries to a minority of its replicas, by a move, names their nodes.
+//   - It names them until those entries are released, a majority has them, or the move has been over for maxReaderWait.
+//   - A named replica counts as retaining while it is silent, until its node is dead or replaced. No reader gives up meanwhile.
 
 // maxReaderWait bounds that wait, which a reader that never advances would renew without end. It is two of the nodes' leases.
 const maxReaderWait = 10*time.Minute + 30*time.Second
@@ -35,17 +43,48 @@ func mayReturn(topology *nodev1.Topology, member *nodev1.Member) bool {
 	return descriptor != nil && descriptor.State == nodev1.NodeDescriptor_STATE_ACTIVE && descriptor.StoreId == member.StoreId
 }
 
-// AwaitsReaders reports whether the move from published to target waits for the retention to end. It stops before it adds the last
+// MayRetainEntries reports whether a published node, if it does not answer, may return with entries that most replicas of a shard lack.
+func MayRetainEntries(topology *nodev1.Topology, shardID, nodeID uint32) bool {
+	return slices.Contains(topology.RetainingNodes[shardID].GetNodeIds(), nodeID) && slices.Contains(topology.Shards[shardID].NodeIds, nodeID) &&
+		FindNode(topology, nodeID).GetState() != nodev1.NodeDescriptor_STATE_DEAD
+}
+
+// listSilentRetainingNodes returns the nodes with MayRetainEntries whose store has reported no replica.
+func (r *ShardReport) listSilentRetainingNodes(topology *nodev1.Topology, shardID uint32) []uint32 {
+	return slices.DeleteFunc(slices.Clone(topology.RetainingNodes[shardID].GetNodeIds()), func(nodeID uint32) bool {
+		member := FindMember(r.Membership, nodeID)
+		return !MayRetainEntries(topology, shardID, nodeID) ||
+			member != nil && (r.FindReplica(member) != nil || member.StoreId != FindNode(topology, nodeID).GetStoreId())
+	})
+}
+
+func countCommonNodes(first, second []uint32) (count int) {
+	for _, nodeID := range first {
+		count += countIf(slices.Contains(second, nodeID))
+	}
+	return count
+}
+
+// AwaitsReaders reports whether the move of a shard to target waits for the retention to end. It stops before it adds the last
 // retaining replica's replacement, or before a lower replica count drops it. It never waits with an extra voter, which can raise the
 // quorum, so a replacement that was already added takes over. A shard that needs a repair does not wait.
-func (r *ShardReport) AwaitsReaders(topology *nodev1.Topology, published, target []uint32) bool {
+func (r *ShardReport) AwaitsReaders(topology *nodev1.Topology, shardID uint32, target []uint32) bool {
+	published, silentIDs := topology.Shards[shardID].NodeIds, r.listSilentRetainingNodes(topology, shardID)
 	lacksVoter := func(nodeID uint32) bool {
 		member := FindMember(r.Membership, nodeID)
-		return member == nil || member.Learner || r.FindReplica(member) == nil && !mayReturn(topology, member)
+		return member == nil || member.Learner || r.FindReplica(member) == nil && !mayReturn(topology, member) && !slices.Contains(silentIDs, nodeID)
 	}
-	retainingIDs := r.listRetainingNodes(published)
-	isLeaving := len(retainingIDs) > 0 && !slices.ContainsFunc(retainingIDs, func(nodeID uint32) bool { return slices.Contains(target, nodeID) })
-	return isLeaving && !slices.ContainsFunc(published, lacksVoter) && (len(retainingIDs) == 1 || len(target) < len(published))
+	removesLast := func(retainingIDs []uint32) bool {
+		return len(retainingIDs) > 0 && countCommonNodes(retainingIDs, target) == 0 && (len(retainingIDs) == 1 || len(target) < len(published))
+	}
+	if slices.ContainsFunc(published, lacksVoter) {
+		return false
+	} else if len(silentIDs) == 0 {
+		return removesLast(r.listRetainingNodes(published))
+	}
+	// The new replicas may retain later entries.
+	namedIDs := slices.DeleteFunc(r.listRetainingNodes(published), func(nodeID uint32) bool { return !MayRetainEntries(topology, shardID, nodeID) })
+	return removesLast(append(namedIDs, silentIDs...))
 }
 
 // retainsSurplusReplicas reports whether a lower replica count waits for readers.
@@ -57,13 +96,11 @@ func (p *Planner) retainsSurplusReplicas(id uint32) bool {
 func (p *Planner) trackReaderWaits(now time.Time) {
 	for id := range p.shards {
 		shard, target := &p.shards[id], p.plan.Targets[uint32(id)]
-		// The retaining replica reports nothing while its node restarts.
-		isRestarting := func(member *nodev1.Member) bool {
-			return shard.report.FindReplica(member) == nil && mayReturn(p.plan.Topology, member) && !p.isGone(shard, member)
-		}
 		published := p.plan.Topology.Shards[id].NodeIds
-		shard.awaitsReaders = target != nil && p.hasVoters(shard, published) && (shard.report.AwaitsReaders(p.plan.Topology, published, target.NodeIds) ||
-			shard.awaitsReaders && slices.ContainsFunc(shard.membership.GetMembers(), isRestarting))
+		shard.awaitsReaders = target != nil && p.hasVoters(shard, published) && shard.report.AwaitsReaders(p.plan.Topology, uint32(id), target.NodeIds)
+		if target != nil || shard.moveTime.IsZero() {
+			shard.moveTime = now
+		}
 		if target == nil {
 			shard.readerWaitTime = time.Time{}
 		} else if shard.awaitsReaders && shard.readerWaitTime.IsZero() {
@@ -71,4 +108,38 @@ func (p *Planner) trackReaderWaits(now time.Time) {
 		}
 		shard.awaitsReaders = shard.awaitsReaders && now.Sub(shard.readerWaitTime) < maxReaderWait
 	}
+}
+
+// selectRetainingNodes returns the next element of Topology.RetainingNodes for a shard, or nil.
+func (p *Planner) selectRetainingNodes(id uint32, now time.Time) *nodev1.Placement {
+	topology, shard, desired := p.plan.Topology, &p.shards[id], p.getDesiredNodes(id)
+	named, published := topology.RetainingNodes[id], topology.Shards[id].NodeIds
+	if named == nil && p.plan.Targets[id] == nil || now.Sub(shard.moveTime) >= maxReaderWait {
+		return nil
+	}
+	retainingIDs := shard.report.listRetainingNodes(published)
+	switch {
+	case len(shard.report.listSilentRetainingNodes(topology, id)) > 0:
+		return named
+	case len(retainingIDs) == 0 || 2*countCommonNodes(retainingIDs, desired) > len(desired):
+		return nil
+	case countCommonNodes(named.GetNodeIds(), published) > 0:
+		// At their budgets, the logs take turns in having the earliest entry, which would change every topology.
+		return named
+	case p.plan.Targets[id] == nil:
+		return nil
+	default:
+		return &nodev1.Placement{NodeIds: retainingIDs}
+	}
+}
+
+// proposeRetainingNodes returns Topology.RetainingNodes, and whether its change needs a topology of its own now.
+func (p *Planner) proposeRetainingNodes(now time.Time) (proposed map[uint32]*nodev1.Placement, hasChanged bool) {
+	proposed = map[uint32]*nodev1.Placement{}
+	for id := range uint32(len(p.shards)) {
+		if named := p.selectRetainingNodes(id, now); named != nil {
+			proposed[id] = named
+		}
+	}
+	return proposed, !now.Before(p.nextPublishTime) && !maps.Equal(proposed, p.plan.Topology.RetainingNodes)
 }

@@ -33,6 +33,8 @@ type shardState struct {
 	// awaitsReaders stops the shard's move. readerWaitTime is when that move first waited.
 	awaitsReaders  bool
 	readerWaitTime time.Time
+	// moveTime is that of the last round with a target, or else of the first round.
+	moveTime time.Time
 	// leaderMovedAt is when proposeShares last changed the preferred leader. An early move counts as made when it was due.
 	leaderMovedAt time.Time
 }

@@ -399,6 +399,71 @@ func TestFeed_KeepsItsCursorWhileAllReplicasMove(t *testing.T) {
 	}
 }
 
+// crashRetainingNode stops the only node of testedShard that is among oldIDs, and returns it.
+func (s *simulation) crashRetainingNode(admin *cluster.Client, oldIDs []uint32) *simNode {
+	var crashed []*simNode
+	for _, member := range admin.TakeSurvey(s.ctx).Shards[testedShard].Membership.Members {
+		if slices.Contains(oldIDs, member.NodeId) {
+			crashed = append(crashed, s.nodes[member.NodeId-1])
+		}
+	}
+	require.Len(s.t, crashed, 1)
+	s.crashNodes(simdisk.ProcessCrash, crashed...)
+	return crashed[0]
+}
+
+func TestFeed_KeepsItsCursorWhileTheLastReplicaFromBeforeAMoveIsDown(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		drainedCount                   int
+		changesController, readsAtOnce bool
+	}{
+		"draining node":  {drainedCount: 3},
+		"new controller": {drainedCount: 3, changesController: true},
+		"reader":         {drainedCount: 3, changesController: true, readsAtOnce: true},
+		"finished move":  {drainedCount: 2, changesController: true, readsAtOnce: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := newCopysetOptions()
+			options.nodeCount, options.shardCount, options.retentionBudget = 8, 2, 64<<20
+			runIdleCluster(t, options, func(s *simulation) {
+				s.createWorkload()
+				admin, replica := s.requireAdminClient(s.adminDialer.Dial), s.readFirstCursor()
+				s.applyRequest(newPut(s.getKey(testedShard, "key"), "value"))
+				oldIDs := admin.GetTopology().Shards[testedShard].NodeIds
+				require.NoError(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+					return admin.DrainNodes(ctx, &adminv1.NodeSelection{NodeIds: oldIDs[:scenario.drainedCount]})
+				}))
+				require.NoError(s.t, admin.WaitForProgress(s.newAdminContext(), cluster.Progress.AwaitsOnlyReaders))
+				time.Sleep(5 * time.Second)
+				crashed := s.crashRetainingNode(admin, oldIDs)
+				if controller := s.monitor.findLatestLeader(keyspace.MetadataShard); scenario.changesController && controller != crashed {
+					controller.crashProcess(simdisk.ProcessCrash)
+					controller.startProcess()
+				}
+				errs := make(chan error, 1)
+				readFeed := func() { errs <- s.readFeedUntilCut(replica, client.FeedOptions{}) }
+				if scenario.readsAtOnce {
+					s.goroutines.Go(readFeed)
+				}
+				time.Sleep(20 * time.Second)
+				if crashed.startProcess(); !scenario.readsAtOnce {
+					time.Sleep(10 * time.Second)
+					readFeed()
+				}
+				require.NoError(s.t, <-errs)
+				require.Equal(s.t, 1, replica.ChangeCount)
+				if name == "finished move" {
+					// The nodes release the entries five minutes after the restart.
+					time.Sleep(6 * time.Minute)
+					admin.RefreshTopology(s.ctx, testedShard)
+					require.Empty(s.t, admin.GetTopology().RetainingNodes)
+				}
+				require.NoError(s.t, s.addNodes(recoveryTimeout, s.getEndpoints()...))
+			})
+		})
+	}
+}
+
 // A new feed with --until-cut closes its reader directly after the first cursor.
 func TestReader_RetainsItsPositionsIfItIsClosedAtOnce(t *testing.T) {
 	options := newOptions()

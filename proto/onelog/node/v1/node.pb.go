@@ -692,8 +692,11 @@ type Topology struct {
 	AnsweredStoreIds []uint64 `protobuf:"fixed64,64,rep,packed,name=answered_store_ids,json=answeredStoreIds,proto3" json:"answered_store_ids,omitempty"`
 	// Every node refuses these on all ports. Format version 5.
 	RevokedCertificates []*RevokedCertificate `protobuf:"bytes,70,rep,name=revoked_certificates,json=revokedCertificates,proto3" json:"revoked_certificates,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// By shard ID, the nodes that had the entries for feeds and archives when a move began that keeps only a minority of them.
+	// Any value is safe, so it needs no format version: earlier releases keep it without a change.
+	RetainingNodes map[uint32]*Placement `protobuf:"bytes,13,rep,name=retaining_nodes,json=retainingNodes,proto3" json:"retaining_nodes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -820,6 +823,13 @@ func (x *Topology) GetAnsweredStoreIds() []uint64 {
 func (x *Topology) GetRevokedCertificates() []*RevokedCertificate {
 	if x != nil {
 		return x.RevokedCertificates
+	}
+	return nil
+}
+
+func (x *Topology) GetRetainingNodes() map[uint32]*Placement {
+	if x != nil {
+		return x.RetainingNodes
 	}
 	return nil
 }
@@ -4634,7 +4644,7 @@ type RepairPage_Entry struct {
 
 func (x *RepairPage_Entry) Reset() {
 	*x = RepairPage_Entry{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[56]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4646,7 +4656,7 @@ func (x *RepairPage_Entry) String() string {
 func (*RepairPage_Entry) ProtoMessage() {}
 
 func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[56]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4696,7 +4706,7 @@ type RepairPage_Gap struct {
 
 func (x *RepairPage_Gap) Reset() {
 	*x = RepairPage_Gap{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[57]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4708,7 +4718,7 @@ func (x *RepairPage_Gap) String() string {
 func (*RepairPage_Gap) ProtoMessage() {}
 
 func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[57]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4793,7 +4803,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\tPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12'\n" +
 	"\x0fis_concentrated\x18\x02 \x01(\bR\x0eisConcentrated\x12(\n" +
-	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xb1\x05\n" +
+	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xe6\x06\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -4811,7 +4821,11 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x0elost_store_ids\x18\v \x03(\x06R\flostStoreIds\x12D\n" +
 	"\x0evalid_replicas\x18\f \x03(\v2\x1d.onelog.node.v1.ValidReplicasR\rvalidReplicas\x12,\n" +
 	"\x12answered_store_ids\x18@ \x03(\x06R\x10answeredStoreIds\x12U\n" +
-	"\x14revoked_certificates\x18F \x03(\v2\".onelog.node.v1.RevokedCertificateR\x13revokedCertificatesJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?J\x04\b?\x10@\"Z\n" +
+	"\x14revoked_certificates\x18F \x03(\v2\".onelog.node.v1.RevokedCertificateR\x13revokedCertificates\x12U\n" +
+	"\x0fretaining_nodes\x18\r \x03(\v2,.onelog.node.v1.Topology.RetainingNodesEntryR\x0eretainingNodes\x1a\\\n" +
+	"\x13RetainingNodesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x12/\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.onelog.node.v1.PlacementR\x05value:\x028\x01J\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?J\x04\b?\x10@\"Z\n" +
 	"\x12RevokedCertificate\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\"\n" +
 	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\"\x87\x01\n" +
@@ -5265,7 +5279,7 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(ReplicaStatus_WriteRefusal)(0),     // 1: onelog.node.v1.ReplicaStatus.WriteRefusal
@@ -5324,15 +5338,16 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*GetChecksumRequest)(nil),          // 54: onelog.node.v1.GetChecksumRequest
 	(*Checksum)(nil),                    // 55: onelog.node.v1.Checksum
 	nil,                                 // 56: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
-	nil,                                 // 57: onelog.node.v1.NodeStatus.CountersEntry
-	nil,                                 // 58: onelog.node.v1.RecoveryCondition.ReplicasEntry
-	nil,                                 // 59: onelog.node.v1.RetainLogRequest.IndexesEntry
-	nil,                                 // 60: onelog.node.v1.CutResponse.LeaderNodeIdsEntry
-	(*RepairPage_Entry)(nil),            // 61: onelog.node.v1.RepairPage.Entry
-	(*RepairPage_Gap)(nil),              // 62: onelog.node.v1.RepairPage.Gap
-	(*Intent)(nil),                      // 63: onelog.node.v1.Intent
-	(*Decision)(nil),                    // 64: onelog.node.v1.Decision
-	(*Suspension)(nil),                  // 65: onelog.node.v1.Suspension
+	nil,                                 // 57: onelog.node.v1.Topology.RetainingNodesEntry
+	nil,                                 // 58: onelog.node.v1.NodeStatus.CountersEntry
+	nil,                                 // 59: onelog.node.v1.RecoveryCondition.ReplicasEntry
+	nil,                                 // 60: onelog.node.v1.RetainLogRequest.IndexesEntry
+	nil,                                 // 61: onelog.node.v1.CutResponse.LeaderNodeIdsEntry
+	(*RepairPage_Entry)(nil),            // 62: onelog.node.v1.RepairPage.Entry
+	(*RepairPage_Gap)(nil),              // 63: onelog.node.v1.RepairPage.Gap
+	(*Intent)(nil),                      // 64: onelog.node.v1.Intent
+	(*Decision)(nil),                    // 65: onelog.node.v1.Decision
+	(*Suspension)(nil),                  // 66: onelog.node.v1.Suspension
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
@@ -5343,100 +5358,102 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	13, // 5: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
 	12, // 6: onelog.node.v1.Topology.valid_replicas:type_name -> onelog.node.v1.ValidReplicas
 	11, // 7: onelog.node.v1.Topology.revoked_certificates:type_name -> onelog.node.v1.RevokedCertificate
-	14, // 8: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
-	18, // 9: onelog.node.v1.Membership.absences:type_name -> onelog.node.v1.Absence
-	20, // 10: onelog.node.v1.Membership.origin:type_name -> onelog.node.v1.RecoveryOrigin
-	16, // 11: onelog.node.v1.Membership.expiry_delays:type_name -> onelog.node.v1.ExpiryDelay
-	17, // 12: onelog.node.v1.ExpiryDelay.voter_clocks:type_name -> onelog.node.v1.VoterClock
-	19, // 13: onelog.node.v1.Absence.sightings:type_name -> onelog.node.v1.Sighting
-	15, // 14: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
-	26, // 15: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
-	25, // 16: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
-	25, // 17: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
-	23, // 18: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
-	24, // 19: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
-	63, // 20: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
-	64, // 21: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
-	65, // 22: onelog.node.v1.AppliedState.suspension:type_name -> onelog.node.v1.Suspension
-	22, // 23: onelog.node.v1.AppliedState.erasure_keys:type_name -> onelog.node.v1.ErasureKey
-	15, // 24: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
-	1,  // 25: onelog.node.v1.ReplicaStatus.write_refusal:type_name -> onelog.node.v1.ReplicaStatus.WriteRefusal
-	2,  // 26: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
-	6,  // 27: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
-	29, // 28: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	57, // 29: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
-	31, // 30: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
-	8,  // 31: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
-	10, // 32: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
-	3,  // 33: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
-	15, // 34: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	58, // 35: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
-	39, // 36: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	10, // 37: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
-	39, // 38: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	59, // 39: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
-	4,  // 40: onelog.node.v1.CutRequest.step:type_name -> onelog.node.v1.CutRequest.Step
-	46, // 41: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
-	60, // 42: onelog.node.v1.CutResponse.leader_node_ids:type_name -> onelog.node.v1.CutResponse.LeaderNodeIdsEntry
-	14, // 43: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
-	39, // 44: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
-	50, // 45: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
-	21, // 46: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
-	61, // 47: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
-	62, // 48: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
-	47, // 49: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	21, // 50: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	8,  // 51: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
-	40, // 52: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
-	28, // 53: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	32, // 54: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	32, // 55: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	10, // 56: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	5,  // 57: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	33, // 58: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	34, // 59: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	35, // 60: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	36, // 61: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	37, // 62: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	38, // 63: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
-	41, // 64: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	53, // 65: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	49, // 66: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	49, // 67: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
-	49, // 68: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	43, // 69: onelog.node.v1.Node.RetainLog:input_type -> onelog.node.v1.RetainLogRequest
-	42, // 70: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	44, // 71: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
-	42, // 72: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	54, // 73: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	5,  // 74: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	30, // 75: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	5,  // 76: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	5,  // 77: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	5,  // 78: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	10, // 79: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	15, // 80: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	5,  // 81: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	5,  // 82: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	5,  // 83: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	5,  // 84: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	5,  // 85: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	5,  // 86: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	48, // 87: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	53, // 88: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	51, // 89: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
-	52, // 90: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	5,  // 91: onelog.node.v1.Node.RetainLog:output_type -> onelog.node.v1.Empty
-	53, // 92: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	45, // 93: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
-	55, // 94: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	55, // 95: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	5,  // 96: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	75, // [75:97] is the sub-list for method output_type
-	53, // [53:75] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	57, // 8: onelog.node.v1.Topology.retaining_nodes:type_name -> onelog.node.v1.Topology.RetainingNodesEntry
+	14, // 9: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
+	18, // 10: onelog.node.v1.Membership.absences:type_name -> onelog.node.v1.Absence
+	20, // 11: onelog.node.v1.Membership.origin:type_name -> onelog.node.v1.RecoveryOrigin
+	16, // 12: onelog.node.v1.Membership.expiry_delays:type_name -> onelog.node.v1.ExpiryDelay
+	17, // 13: onelog.node.v1.ExpiryDelay.voter_clocks:type_name -> onelog.node.v1.VoterClock
+	19, // 14: onelog.node.v1.Absence.sightings:type_name -> onelog.node.v1.Sighting
+	15, // 15: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
+	26, // 16: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
+	25, // 17: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
+	25, // 18: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
+	23, // 19: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
+	24, // 20: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
+	64, // 21: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
+	65, // 22: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
+	66, // 23: onelog.node.v1.AppliedState.suspension:type_name -> onelog.node.v1.Suspension
+	22, // 24: onelog.node.v1.AppliedState.erasure_keys:type_name -> onelog.node.v1.ErasureKey
+	15, // 25: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
+	1,  // 26: onelog.node.v1.ReplicaStatus.write_refusal:type_name -> onelog.node.v1.ReplicaStatus.WriteRefusal
+	2,  // 27: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
+	6,  // 28: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
+	29, // 29: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
+	58, // 30: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	31, // 31: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
+	8,  // 32: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
+	10, // 33: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
+	3,  // 34: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
+	15, // 35: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
+	59, // 36: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	39, // 37: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	10, // 38: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
+	39, // 39: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	60, // 40: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
+	4,  // 41: onelog.node.v1.CutRequest.step:type_name -> onelog.node.v1.CutRequest.Step
+	46, // 42: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
+	61, // 43: onelog.node.v1.CutResponse.leader_node_ids:type_name -> onelog.node.v1.CutResponse.LeaderNodeIdsEntry
+	14, // 44: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	39, // 45: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
+	50, // 46: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
+	21, // 47: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
+	62, // 48: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
+	63, // 49: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
+	47, // 50: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	21, // 51: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	8,  // 52: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
+	9,  // 53: onelog.node.v1.Topology.RetainingNodesEntry.value:type_name -> onelog.node.v1.Placement
+	40, // 54: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	28, // 55: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	32, // 56: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	32, // 57: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	10, // 58: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	5,  // 59: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	33, // 60: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	34, // 61: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	35, // 62: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	36, // 63: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	37, // 64: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	38, // 65: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	41, // 66: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	53, // 67: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	49, // 68: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	49, // 69: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
+	49, // 70: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	43, // 71: onelog.node.v1.Node.RetainLog:input_type -> onelog.node.v1.RetainLogRequest
+	42, // 72: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	44, // 73: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
+	42, // 74: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	54, // 75: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	5,  // 76: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	30, // 77: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	5,  // 78: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	5,  // 79: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	5,  // 80: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	10, // 81: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	15, // 82: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	5,  // 83: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	5,  // 84: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	5,  // 85: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	5,  // 86: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	5,  // 87: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	5,  // 88: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	48, // 89: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	53, // 90: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	51, // 91: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
+	52, // 92: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	5,  // 93: onelog.node.v1.Node.RetainLog:output_type -> onelog.node.v1.Empty
+	53, // 94: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	45, // 95: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
+	55, // 96: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	55, // 97: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	5,  // 98: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	77, // [77:99] is the sub-list for method output_type
+	55, // [55:77] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -5451,7 +5468,7 @@ func file_onelog_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   58,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
