@@ -18,6 +18,22 @@ From there on, `accept-clock` refuses while a node of that release has one, and 
 **Cost.** `accept-clock` also refuses after a long suspension of all machines, until they are upgraded. An upgraded node inherits one more error of that release: most of the nodes
 that start first have no hardware clock, and the outage is shorter than 15 minutes.
 
+## A refusal that outlasts the upgrade
+
+The refusal ended with the last node of `992f56b7`, and `accept-clock` then ended 40 of 60 fresh records. This entry had claimed that nothing shows the error after the upgrade. That was wrong for a rolling one: each upgraded node sees it in the others' statuses.
+
+A node without a confirmation now notes that, stores it with its time, and reports it to the others, until cluster time is confirmed. The command then refuses without `--end-early-ttls`.
+On real processes it ended 0 of 60 records, also refused after a restart of all nodes, and stepped with the flag. The tests are `TestHasEarlyTTLs_OutlastsThePreviousReleaseAndEndsWithAConfirmation` and `TestCheckEarlyTTLs_RefusesAStepAfterTheUpgrade`.
+
+| Option | Why not |
+|---|---|
+| End the refusal at the shards' last expiry | One record with a TTL of a year would keep all others late for as long |
+| Extend the records up to the shard's last version by the step | It would need no refusal. But it also extends absolute deadlines, and changes how the tables, the timers, the feed and exports read an expiry. Not tried |
+| Take the old release's confirmation at any lead, since the step is now refused | That fixes the longer TTLs below. But in a misled cluster the upgraded nodes would then start TTLs too early as well, so no wait would end them |
+| Compare the stored time with its file's modification time | It would cover an upgrade of all nodes at once. But every copy of a data directory changes that time |
+
+**What remains.** If all nodes are upgraded at once, none has seen the old release. `test/repro/previous_leader_ends_ttl_early.py` now shows that case.
+
 ## What no release can fix
 
 **A lead of 15 minutes or more.** Take two clusters of `992f56b7` whose wall clocks are an hour ahead of cluster time. In one they have stepped, and in the other a survivor has confirmed the time after an outage of an hour.
@@ -25,7 +41,7 @@ Their statuses and stored times can be equal. The first needs TTLs that start at
 The generation of the stored time rises when the survivor steps back, but not if it stays down for longer than the outage, so it proves nothing. `test/repro/upgrade_loses_clock_confirmation.py` remains.
 
 **Records that the misled release has stored.** A record has a deadline, but not its start. One with a TTL of 10 minutes from after the outage equals one from just before it, whose time has really passed, and which the command
-is meant to end. Once the nodes are upgraded, nothing shows that they were misled. `test/repro/previous_leader_ends_ttl_early.py` now shows an `accept-clock` without the wait.
+is meant to end. So no release can end only the right ones, but it can [refuse the step](#a-refusal-that-outlasts-the-upgrade).
 
 **Wall clocks that are ahead at a start of all nodes.** A stop of one second with clocks 12 minutes ahead leaves the same disks and clocks as a stop of 12 minutes with right ones. The first must keep a record with a
 TTL of 10 minutes, and the second must end it. Believing no outage would make every power loss delay all expiries until an operator acts. The fault model excludes this case, and `TestExpectedFailure_TTLOutlastsAStartOfAllNodesWithClocksAhead` shows it.

@@ -1,6 +1,10 @@
 package main
 
-import "github.com/spf13/cobra"
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/dorellpay/onelog/internal/cluster"
+)
 
 func init() { rootCommand.AddCommand(newAcceptClockCommand()) }
 
@@ -17,6 +21,9 @@ is running and all their wall clocks agree.`,
 		Args: cobra.NoArgs,
 	}
 	flags := addAdminFlags(command, changeTimeout)
+	var options cluster.AcceptOptions
+	command.Flags().BoolVar(&options.EndsEarlyTTLs, "end-early-ttls", false,
+		"step although release 992f56b7 has started TTLs too early; wait for your longest TTL after the upgrade first")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		tolerateOutputErrors(command)
 		admin, err := connectAdmin(command, flags)
@@ -24,7 +31,7 @@ is running and all their wall clocks agree.`,
 			return err
 		}
 		defer admin.Close()
-		survey, err := admin.AcceptWallClocks(command.Context())
+		survey, err := admin.AcceptWallClocksWith(command.Context(), options)
 		if err != nil {
 			return err
 		}

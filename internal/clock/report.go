@@ -10,6 +10,8 @@ type Report struct {
 	Wall int64
 	// Stored is nil if the node knows no stored time.
 	Stored *StoredTime
+	// HasEarlyTTLs is the node's Cluster.HasEarlyTTLs.
+	HasEarlyTTLs bool
 
 	// The remaining fields count only with HasClusterTime.
 	HasClusterTime bool
@@ -34,6 +36,23 @@ func (c *Cluster) RecordReport(nodeID uint32, report Report) {
 		c.reportedOffsets[nodeID], c.reportedLatest[nodeID] = report.Offset, report.Latest
 		c.confirmation.reports[nodeID] = report
 	}
+	if report.HasEarlyTTLs || report.HasClusterTime && report.IsConfirmedByPreviousRelease && MayFollowLongOutage(report.Wall-report.Offset) {
+		c.confirmation.hasEarlyTTLs = !c.confirmation.isConfirmed
+	}
+}
+
+// HasEarlyTTLs reports whether the previous release has started TTLs at a cluster time that AcceptWallClock may advance by a long outage.
+func (c *Cluster) HasEarlyTTLs() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.confirmation.hasEarlyTTLs
+}
+
+// RestoreEarlyTTLs takes a saved result of HasEarlyTTLs, and must precede the first update.
+func (c *Cluster) RestoreEarlyTTLs(hasEarlyTTLs bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.confirmation.hasEarlyTTLs = hasEarlyTTLs
 }
 
 // SetNodeIDs takes all nodes of the cluster, and forgets the wall clocks of others.
@@ -53,10 +72,12 @@ func (c *Cluster) SetNodeIDs(nodeIDs []uint32) {
 //     Fewer do not suffice: a machine without a hardware clock boots with the time of its stop, which is the stored time.
 //   - One of the previous release counts only if the wall clocks are less than MaxBelievedOutage ahead. That release errs only
 //     after a start that has not believed them, and its reports do not tell that state from a step of the wall clocks.
+//   - Otherwise it sets hasEarlyTTLs, which the nodes store and report to each other until a confirmation. So that outlasts the upgrade.
 type confirmation struct {
 	// offset is the last cluster time, or nil before the first.
-	offset      *int64
-	isConfirmed bool
+	offset *int64
+	// At most one of these is set.
+	isConfirmed, hasEarlyTTLs bool
 	// reports has the last Report of each node, if that has cluster time.
 	reports   map[uint32]Report
 	nodeCount int
@@ -89,7 +110,7 @@ func (c *Cluster) confirmClusterTime(offset int64, samples Samples) (awaitedWall
 		return agrees(report.Offset) && (report.IsConfirmed || report.IsConfirmedByPreviousRelease && isLeadBelievable)
 	}
 	if 2*agreeingCount > nodeCount || slices.ContainsFunc(slices.Collect(maps.Values(state.reports)), confirms) {
-		state.isConfirmed = true
+		state.isConfirmed, state.hasEarlyTTLs = true, false
 		return offset, true
 	}
 	return awaitedWall, false

@@ -92,6 +92,29 @@ func TestAwaitsAcceptance_TakesAConfirmationOfThePreviousReleaseUnlessALongOutag
 	}
 }
 
+func TestHasEarlyTTLs_OutlastsThePreviousReleaseAndEndsWithAConfirmation(t *testing.T) {
+	for name, test := range map[string]struct {
+		report   Report
+		expected bool
+	}{
+		"the previous release has a confirmation": {Report{Wall: hourMs, HasClusterTime: true, IsConfirmedByPreviousRelease: true}, true},
+		"another node has seen that":              {Report{Wall: hourMs, HasEarlyTTLs: true}, true},
+		"the previous release awaits the step":    {Report{Wall: hourMs, HasClusterTime: true}, false},
+		"the previous release is starting":        {Report{Wall: hourMs, IsConfirmedByPreviousRelease: true}, false},
+	} {
+		c, samples := NewCluster(), Samples{Wall: hourMs, PeerSteady: []int64{0}, Readings: []Reading{{NodeID: 2}}, NodeCount: 2, IsComplete: true}
+		c.RecordReport(2, test.report)
+		c.RecordReport(2, Report{Wall: hourMs, HasClusterTime: true})
+		c.UpdateOffsets(samples)
+		require.Equal(t, test.expected, c.HasEarlyTTLs(), name)
+
+		c.RecordReport(2, Report{Wall: hourMs, HasClusterTime: true, IsConfirmed: true})
+		c.UpdateOffsets(samples)
+		c.RecordReport(3, test.report)
+		require.False(t, c.HasEarlyTTLs(), name)
+	}
+}
+
 func TestAwaitsAcceptance_OutlastsAMinorityOfAgreeingWallClocks(t *testing.T) {
 	c := NewCluster()
 	samples := Samples{PeerSteady: []int64{0, 0}, Readings: []Reading{{NodeID: 2}, {NodeID: 3}}, NodeCount: 3, IsComplete: true}

@@ -21,14 +21,25 @@ const acceptTimeout = 10 * time.Second
 // after the step. It changes nothing unless a majority of the nodes is running, and
 // all running nodes' wall clocks agree.
 func (c *Client) AcceptWallClocks(ctx context.Context) (*Survey, error) {
-	if err := Retry(ctx, func() error { return c.stepClusterTime(ctx) }); err != nil {
+	return c.AcceptWallClocksWith(ctx, AcceptOptions{})
+}
+
+// AcceptOptions changes the checks of AcceptWallClocks.
+type AcceptOptions struct {
+	// EndsEarlyTTLs allows the step although an upgraded cluster may have records whose TTLs release 992f56b7 has started too early.
+	EndsEarlyTTLs bool
+}
+
+// AcceptWallClocksWith is AcceptWallClocks with options.
+func (c *Client) AcceptWallClocksWith(ctx context.Context, options AcceptOptions) (*Survey, error) {
+	if err := Retry(ctx, func() error { return c.stepClusterTime(ctx, options) }); err != nil {
 		return nil, err
 	}
 	return c.TakeSurvey(ctx), nil
 }
 
 // stepClusterTime is one attempt. Each compares the wall clocks again.
-func (c *Client) stepClusterTime(ctx context.Context) error {
+func (c *Client) stepClusterTime(ctx context.Context, options AcceptOptions) error {
 	startTime := time.Now()
 	survey := c.TakeSurvey(ctx)
 	running := slices.DeleteFunc(slices.Clone(survey.Topology.Nodes), func(node *nodev1.NodeDescriptor) bool {
@@ -44,6 +55,9 @@ func (c *Client) stepClusterTime(ctx context.Context) error {
 		return retry.MarkPermanent(err)
 	}
 	if err := checkPreviousRelease(survey, running); err != nil {
+		return retry.MarkPermanent(err)
+	}
+	if err := checkEarlyTTLs(survey, running); err != nil && !options.EndsEarlyTTLs {
 		return retry.MarkPermanent(err)
 	}
 	ctx, cancel := WithRunningTimeout(ctx, LimitAttemptTimeout(ctx, acceptTimeout))
@@ -82,7 +96,20 @@ func checkPreviousRelease(survey *Survey, nodes []*nodev1.NodeDescriptor) error 
 		status := survey.Statuses[node.Id]
 		if lead := status.GetWallClockAheadMs(); status.MaxFormatVersion == format.PreviousVersion && !status.AwaitsAcceptClock && clock.MayFollowLongOutage(lead) {
 			return fmt.Errorf("nothing was changed: node %d runs release 992f56b7, and starts TTLs %s before its wall clock, so they would end early: "+
-				"upgrade all nodes, wait for your longest TTL, and repeat the command", node.Id, (time.Duration(lead) * time.Millisecond).Round(time.Second))
+				"upgrade all nodes, wait for your longest TTL, and repeat the command with --end-early-ttls", node.Id, (time.Duration(lead) * time.Millisecond).Round(time.Second))
+		}
+	}
+	return nil
+}
+
+// checkEarlyTTLs continues the refusal of checkPreviousRelease after the upgrade. No record tells when its TTL has started, so
+// only the operator knows when those of that release have ended.
+func checkEarlyTTLs(survey *Survey, nodes []*nodev1.NodeDescriptor) error {
+	for _, node := range nodes {
+		if status := survey.Statuses[node.Id]; status.HasEarlyTtls && status.GetWallClockAheadMs() > clock.MaxDeviationMs {
+			return fmt.Errorf("nothing was changed: release 992f56b7 has started TTLs %s before the wall clock of node %d, so they would end early: "+
+				"wait for your longest TTL after the upgrade, and repeat the command with --end-early-ttls",
+				(time.Duration(status.GetWallClockAheadMs()) * time.Millisecond).Round(time.Second), node.Id)
 		}
 	}
 	return nil

@@ -34,3 +34,20 @@ func TestCheckPreviousRelease_RefusesAStepThatWouldEndItsRecordsEarly(t *testing
 		require.Equal(t, test.isRefused, checkPreviousRelease(survey, []*nodev1.NodeDescriptor{{Id: 1}}) != nil, name)
 	}
 }
+
+func TestCheckEarlyTTLs_RefusesAStepAfterTheUpgrade(t *testing.T) {
+	const minuteMs = 60_000
+	for name, test := range map[string]struct {
+		status    *nodev1.NodeStatus
+		isRefused bool
+	}{
+		"the previous release has run":   {&nodev1.NodeStatus{WallClockMs: 17 * minuteMs, HasEarlyTtls: true}, true},
+		"the wall clocks were corrected": {&nodev1.NodeStatus{WallClockMs: minuteMs, HasEarlyTtls: true}, false},
+		"only this release has run":      {&nodev1.NodeStatus{WallClockMs: 17 * minuteMs}, false},
+	} {
+		test.status.ClusterTimeMs = minuteMs
+		survey := &Survey{}
+		survey.Statuses = map[uint32]*nodev1.NodeStatus{1: test.status}
+		require.Equal(t, test.isRefused, checkEarlyTTLs(survey, []*nodev1.NodeDescriptor{{Id: 1}}) != nil, name)
+	}
+}

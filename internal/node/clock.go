@@ -116,7 +116,7 @@ func (s *store) selectTimeSources(isStarting bool) (nodeIDs []uint32) {
 // addClockStatus sets the fields that recordReportedTime reads.
 func (s *store) addClockStatus(status *nodev1.NodeStatus) {
 	clusterClock, now := s.transport.GetClusterClock(), s.transport.GetElapsedMilli()
-	status.WallClockMs = s.config.Clock.GetUnixMilli()
+	status.WallClockMs, status.HasEarlyTtls = s.config.Clock.GetUnixMilli(), clusterClock.HasEarlyTTLs()
 	if stored, isKnown := clusterClock.GetStoredTime(); isKnown {
 		status.StoredTimeMs, status.StoredTimeGeneration = now+stored.Offset, stored.Generation
 	}
@@ -147,7 +147,7 @@ func (s *store) recordReportedTime(nodeID uint32, status *nodev1.NodeStatus, req
 	}
 	report := clock.Report{
 		Wall: status.WallClockMs - now, HasClusterTime: status.ClusterTimeMs != 0, Offset: int64(status.ClusterTimeMs) - now,
-		Latest: math.MinInt64, IsConfirmed: status.IsClusterTimeConfirmed,
+		Latest: math.MinInt64, IsConfirmed: status.IsClusterTimeConfirmed, HasEarlyTTLs: status.HasEarlyTtls,
 		IsConfirmedByPreviousRelease: status.MaxFormatVersion == format.PreviousVersion && !status.AwaitsAcceptClock,
 	}
 	// This node's own readings are more recent.

@@ -23,6 +23,8 @@ type storedTimePayload struct {
 	StoreID    uint64
 	Generation uint64
 	UnixMilli  int64
+	// HasEarlyTTLs is missing from the file of an earlier release, which ignores it.
+	HasEarlyTTLs bool
 }
 
 // loadStoredTime returns nil if the store has none. The time continues from the transport's creation.
@@ -34,18 +36,20 @@ func (s *store) loadStoredTime() (*clock.StoredTime, error) {
 		return nil, err
 	}
 	var payload storedTimePayload
-	if _, err := binary.Decode(encoded, binary.LittleEndian, &payload); err != nil {
+	if _, err := binary.Decode(append(encoded, 0), binary.LittleEndian, &payload); err != nil {
 		return nil, fmt.Errorf("decode %s: %w", datadir.StoredTimeName, err)
 	}
 	if payload.StoreID != s.identity.StoreId {
 		return nil, nil
 	}
+	s.transport.GetClusterClock().RestoreEarlyTTLs(payload.HasEarlyTTLs)
 	return &clock.StoredTime{Generation: payload.Generation, Offset: payload.UnixMilli}, nil
 }
 
 func (s *store) saveStoredTime(stored clock.StoredTime) error {
 	encoded, err := binary.Append(nil, binary.LittleEndian, storedTimePayload{
 		StoreID: s.identity.StoreId, Generation: stored.Generation, UnixMilli: stored.Offset + s.transport.GetElapsedMilli(),
+		HasEarlyTTLs: s.transport.GetClusterClock().HasEarlyTTLs(),
 	})
 	if err != nil {
 		return err

@@ -2581,6 +2581,8 @@ type NodeStatus struct {
 	AwaitsAcceptClock bool `protobuf:"varint,22,opt,name=awaits_accept_clock,json=awaitsAcceptClock,proto3" json:"awaits_accept_clock,omitempty"`
 	// The opposite, while the node has cluster time. An earlier release may have taken a confirmation of another time, and never sets this.
 	IsClusterTimeConfirmed bool `protobuf:"varint,23,opt,name=is_cluster_time_confirmed,json=isClusterTimeConfirmed,proto3" json:"is_cluster_time_confirmed,omitempty"`
+	// While cluster time has awaited accept-clock, a node of release 992f56b7 has started TTLs at it, and not at the wall clocks.
+	HasEarlyTtls bool `protobuf:"varint,27,opt,name=has_early_ttls,json=hasEarlyTtls,proto3" json:"has_early_ttls,omitempty"`
 	// Absent without an open store.
 	Load *Load `protobuf:"bytes,18,opt,name=load,proto3" json:"load,omitempty"`
 	// Why the node counts as slower than its peers, and therefore yields its leaderships.
@@ -2792,6 +2794,13 @@ func (x *NodeStatus) GetAwaitsAcceptClock() bool {
 func (x *NodeStatus) GetIsClusterTimeConfirmed() bool {
 	if x != nil {
 		return x.IsClusterTimeConfirmed
+	}
+	return false
+}
+
+func (x *NodeStatus) GetHasEarlyTtls() bool {
+	if x != nil {
+		return x.HasEarlyTtls
 	}
 	return false
 }
@@ -5005,7 +5014,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x1cWRITE_REFUSAL_COMMIT_STALLED\x10\x04\x12\x1b\n" +
 	"\x17WRITE_REFUSAL_THROTTLED\x10\x05\x12!\n" +
 	"\x1dWRITE_REFUSAL_NO_CLUSTER_TIME\x10\x06\x12\x1f\n" +
-	"\x1bWRITE_REFUSAL_LEADER_CHANGE\x10\aJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\xb0\r\n" +
+	"\x1bWRITE_REFUSAL_LEADER_CHANGE\x10\aJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\xd6\r\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -5032,7 +5041,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x0estored_time_ms\x18\x14 \x01(\x03R\fstoredTimeMs\x124\n" +
 	"\x16stored_time_generation\x18\x15 \x01(\x04R\x14storedTimeGeneration\x12.\n" +
 	"\x13awaits_accept_clock\x18\x16 \x01(\bR\x11awaitsAcceptClock\x129\n" +
-	"\x19is_cluster_time_confirmed\x18\x17 \x01(\bR\x16isClusterTimeConfirmed\x12(\n" +
+	"\x19is_cluster_time_confirmed\x18\x17 \x01(\bR\x16isClusterTimeConfirmed\x12$\n" +
+	"\x0ehas_early_ttls\x18\x1b \x01(\bR\fhasEarlyTtls\x12(\n" +
 	"\x04load\x18\x12 \x01(\v2\x14.onelog.node.v1.LoadR\x04load\x12\x1f\n" +
 	"\vslow_reason\x18\x1e \x01(\tR\n" +
 	"slowReason\x12#\n" +

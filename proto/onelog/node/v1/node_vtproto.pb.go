@@ -771,6 +771,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.StoredTimeGeneration = m.StoredTimeGeneration
 	r.AwaitsAcceptClock = m.AwaitsAcceptClock
 	r.IsClusterTimeConfirmed = m.IsClusterTimeConfirmed
+	r.HasEarlyTtls = m.HasEarlyTtls
 	r.Load = m.Load.CloneVT()
 	r.SlowReason = m.SlowReason
 	r.PurgeProblem = m.PurgeProblem
@@ -2695,6 +2696,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.IsClusterTimeConfirmed != that.IsClusterTimeConfirmed {
+		return false
+	}
+	if this.HasEarlyTtls != that.HasEarlyTtls {
 		return false
 	}
 	if this.SlowReason != that.SlowReason {
@@ -5804,6 +5808,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf2
 	}
+	if m.HasEarlyTtls {
+		i--
+		if m.HasEarlyTtls {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
+	}
 	if m.IsClusterTimeConfirmed {
 		i--
 		if m.IsClusterTimeConfirmed {
@@ -8576,6 +8592,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 		n += 3
 	}
 	if m.IsClusterTimeConfirmed {
+		n += 3
+	}
+	if m.HasEarlyTtls {
 		n += 3
 	}
 	l = len(m.SlowReason)
@@ -15180,6 +15199,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsClusterTimeConfirmed = bool(v != 0)
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasEarlyTtls", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasEarlyTtls = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SlowReason", wireType)
@@ -25494,6 +25533,26 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsClusterTimeConfirmed = bool(v != 0)
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasEarlyTtls", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasEarlyTtls = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SlowReason", wireType)
