@@ -50,7 +50,9 @@ func (g *Group) updateThrottledMajority() (hasThrottledFollower bool) {
 
 // hasUnthrottledFollowerMajority reports whether another leader could commit without this replica.
 func (g *Group) hasUnthrottledFollowerMajority() bool {
-	return hasMajority(g.members, func(voter *member) bool { return voter.id != g.id && !voter.throttled && voter.isLive() && !g.sharesCompactionDebt(voter) })
+	return hasMajority(g.members, func(voter *member) bool {
+		return voter.id != g.id && !voter.throttled && voter.isLive() && !g.sharesCompactionDebt(voter)
+	})
 }
 
 // hasReserveFor reports whether a full replica takes the entries of an append.
