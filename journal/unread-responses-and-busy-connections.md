@@ -7,7 +7,7 @@ status: current
 
 **Found by** an independent check by a model of [the shares of calls](calls-share-by-certificate.md). The connections were found by reading the listener for the same mistake.
 
-`TestOneCertificate_LocksOutNoOtherUnderAHardMemoryLimit` runs a node with a budget of 512 MiB, and the same `ulimit -d`.
+`TestOneCertificate_LocksOutNoOtherUnderAHardMemoryLimit` runs a node with a budget of 512 MiB, under `ulimit -d`. These runs had a limit of 512 MiB too, and the new code mapped at most 445 MiB in six. The test allows 640 MiB of mappings, and checks the resident size.
 
 | Load | Before | After |
 |---|---|---|

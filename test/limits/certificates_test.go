@@ -29,9 +29,10 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
-const cappedBudgetMiB = 512
+// The limit of mapped memory also counts pages that are not resident, such as those that the runtime has returned.
+const cappedBudgetMiB, maxMappedMiB = 512, 640
 
-// cappedNode is a cluster of one node with TLS, whose process fails to map more memory than its budget.
+// cappedNode is a cluster of one node with TLS, whose process fails to map more than maxMappedMiB.
 type cappedNode struct {
 	devcluster.Node
 	cluster       *devcluster.Cluster
@@ -42,7 +43,7 @@ type cappedNode struct {
 func startCappedNode(t *testing.T) cappedNode {
 	binary, wrapper, n := devtest.BuildBinary(t), filepath.Join(t.TempDir(), "onelog"), cappedNode{dataDirectory: t.TempDir()}
 	// The limit counts a thread's whole stack, although few of its pages are resident.
-	require.NoError(t, os.WriteFile(wrapper, fmt.Appendf(nil, "#!/bin/sh\nulimit -s 256\nulimit -d %d\nexec %q \"$@\"\n", cappedBudgetMiB<<10, binary), 0o700))
+	require.NoError(t, os.WriteFile(wrapper, fmt.Appendf(nil, "#!/bin/sh\nulimit -s 256\nulimit -d %d\nexec %q \"$@\"\n", maxMappedMiB<<10, binary), 0o700))
 	n.cluster = devtest.StartCluster(t, devcluster.Options{
 		Binary: wrapper, DataDirectory: n.dataDirectory, TLS: true, NodeCount: 1, ReplicaCount: 1, ShardCount: 1,
 		ServerArguments: []string{
@@ -100,7 +101,9 @@ func TestOneCertificate_LocksOutNoOtherUnderAHardMemoryLimit(t *testing.T) {
 		t.Run(load.name, func(t *testing.T) {
 			load.run(t)
 			n.requireAdministration(t, nil)
-			t.Logf("peak of %d MiB", getPeakResidentMiB(t, n.Node))
+			peakMiB := getPeakResidentMiB(t, n.Node)
+			t.Logf("peak of %d MiB", peakMiB)
+			require.LessOrEqual(t, peakMiB, cappedBudgetMiB)
 		})
 	}
 }
