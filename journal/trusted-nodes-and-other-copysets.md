@@ -31,3 +31,24 @@ the previous release for at least 12 s after `trust-disks`, and then this one. `
 
 Pending parts on the previous release waited, and were listed after its upgrade. All but one of the transfers with one side had been acknowledged, and [reconciliation](../docs/operate/reconcile.md) has to repair them with either release.
 One that was acknowledged before the copies were taken was incomplete, in a run that listed one of the incomplete transfers. Whether those are the same was not checked.
+
+## The refusal now ends
+
+The paragraph "What remains" no longer holds. A trusted store asks a refused peer for its replicas. If the two share no shard, or only replicas that are
+consistent, it stores the peer as a witness together with the boot that it excuses. The script's drain then ends in 1 s, and a simulation has replaced it.
+
+| Option, judged without building it | Why not |
+|---|---|
+| Excuse the position in memory | The peer can present it again as a witness, which condemns the store |
+| Never make such a peer a witness | A later rollback would go unnoticed, which had already lost writes once |
+| Mark the boot IDs after a trust, to tell the lost positions from later ones | It shows which positions were announced, but not whether the peer has an abandoned replica |
+
+**Wrong guess.** Copysets seemed to share nothing. With three replicas the metadata group has five voters in both, and the documented rebuild then had no
+order that kept every majority. The controller now replaces the replica of a trusted store that refuses its shard's leader. The first version then refused the
+new learner's peers for sharing that shard, so a learner, or two replicas that have caught up in one term, count as consistent.
+
+A node with an abandoned replica stays refused until an operator drains or empties it, because it has the only copies of the lost writes.
+
+**Cost.** One status call per refused handshake, and 8 more bytes per witness.
+
+**Tests.** `TestTrustDisks_LetsShardsMoveBetweenTrustedAndIntactNodes` and `TestTrustDisks_ReplacesOldReplicasOfShardsThatIntactNodesLead`. Both fail without the fix.

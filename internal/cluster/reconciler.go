@@ -182,6 +182,9 @@ func (r *reconciler) updatePlan(ctx context.Context) error {
 	if err := r.planner.CheckPlanIsCurrent(); err != nil {
 		return err
 	}
+	if descriptor := r.planner.FindNewerTopology(); descriptor != nil {
+		return r.rebasePlan(ctx, descriptor)
+	}
 	proposed := r.planner.ProposePlan(time.Now())
 	if proposed = r.planner.RecordDowntimes(proposed, time.Now()); proposed == nil {
 		return nil
@@ -205,6 +208,24 @@ func (r *reconciler) updatePlan(ctx context.Context) error {
 		r.config.Logger.Info("planned moves", "shard_count", len(proposed.Targets))
 	}
 	r.planner.Update(proposed, nil, time.Now())
+	return nil
+}
+
+// rebasePlan commits a plan that continues from the topology of a node.
+func (r *reconciler) rebasePlan(ctx context.Context, source *nodev1.NodeDescriptor) error {
+	current := r.stored.plan.Topology
+	newer, err := fetchNewestTopology(ctx, r.connections, []string{source.ClientAddress}, current.ClusterId)
+	if err != nil {
+		return err
+	}
+	if newer.Version <= current.Version || planner.IsSuperseded(current.Version, newer.Version) {
+		return fmt.Errorf("node %d has topology version %d, which does not continue the plan's version %d", source.Id, newer.Version, current.Version)
+	}
+	if r.stored, err = r.metadata.storePlan(ctx, planner.RebasePlan(r.stored.plan, newer), r.stored.version); err != nil {
+		return err
+	}
+	r.config.Logger.Warn("continued the plan from a newer topology", "node", source.Id, "plan_version", current.Version, "topology_version", newer.Version)
+	r.planner.Update(r.stored.plan, nil, time.Now())
 	return nil
 }
 

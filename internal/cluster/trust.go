@@ -66,7 +66,7 @@ func (s *Survey) listReplacedVotersOf(shardID uint32) (problems []ShardProblem) 
 		case storeID != 0 && storeID != voter.StoreId:
 			problems = append(problems, ShardProblem{shardID, voter.NodeId,
 				fmt.Sprintf("the voter is in another data directory, with store %016x; the node runs store %016x", voter.StoreId, storeID)})
-		case s.Topology.IsRevoked(shardID, voter.ReplicaId):
+		case s.Topology.IsRevoked(shardID, voter.ReplicaId, s.Shards[shardID].Membership):
 			problems = append(problems, ShardProblem{shardID, voter.NodeId, fmt.Sprintf("the shard has removed the replica in store %016x", voter.StoreId)})
 		default:
 			return true

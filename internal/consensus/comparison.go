@@ -85,10 +85,13 @@ func (g *Group) listMemberships() []*nodev1.Membership {
 // mergeMemberships adds one replica's result of listMemberships.
 func (c *comparison) mergeMemberships(listed []*nodev1.Membership) {
 	all := slices.Concat(c.memberships, listed)
-	applied := slices.MaxFunc([]*nodev1.Membership{all[0], listed[0]}, func(a, b *nodev1.Membership) int { return cmp.Compare(a.Version, b.Version) })
+	applied := all[0]
+	if listed[0].IsLaterThan(applied) {
+		applied = listed[0]
+	}
 	c.memberships = []*nodev1.Membership{applied}
 	for _, membership := range all {
-		if membership.Version > applied.Version && !slices.ContainsFunc(c.memberships, membership.EqualVT) {
+		if membership.IsLaterThan(applied) && !slices.ContainsFunc(c.memberships, membership.EqualVT) {
 			c.memberships = append(c.memberships, membership)
 		}
 	}

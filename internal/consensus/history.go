@@ -31,10 +31,15 @@ func AppendTermStart(starts []*nodev1.TermStart, index, term uint64) []*nodev1.T
 	return slices.Delete(starts, dropped, dropped+1)
 }
 
-// renumberHistory returns the membership from the first entry of an epoch on, which has term.
+// epochReplicaIDGap exceeds the replicas that the lost entries can have added. It stays far below
+// nodev1.RecoveryGap, because a recovery ranks a replica that is not loaded by its ID.
+const epochReplicaIDGap = 1 << 10
+
+// renumberHistory returns the membership from the first entry of an epoch on, which has term. It is later than each lost one.
 func renumberHistory(membership *nodev1.Membership, term uint64) *nodev1.Membership {
 	membership = membership.CloneVT()
 	membership.HistoryNumber = term
+	membership.NextReplicaId += epochReplicaIDGap
 	return membership
 }
 

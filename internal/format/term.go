@@ -1,6 +1,11 @@
 package format
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+)
 
 // From version 6, the bits of a Raft term above epochShift are its epoch. A replica whose disk an operator trusts
 // raises it, because entries may be lost. Every replica begins a new history when it applies the first entry of
@@ -24,3 +29,11 @@ func BeginsEpoch(previousTerm, term uint64) bool { return term>>epochShift > pre
 
 // GetEpochTime returns the time at which the epoch of term was chosen, or a later one.
 func GetEpochTime(term uint64) time.Time { return time.Unix(int64(term>>epochShift), 0) }
+
+// HasTrustedReplica reports whether one of a store's replicas is in an epoch, and not revoked. If topology no longer lists that
+// store, trust-disks has accepted the loss of its replacement, and the store can have the only copies of the later writes.
+func HasTrustedReplica(topology *nodev1.Topology, replicas []*nodev1.ReplicaStatus) bool {
+	return slices.ContainsFunc(replicas, func(replica *nodev1.ReplicaStatus) bool {
+		return BeginsEpoch(0, replica.Term) && !topology.IsRevoked(replica.ShardId, replica.ReplicaId, replica.Membership)
+	})
+}

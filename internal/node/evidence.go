@@ -60,9 +60,9 @@ func (s *store) getLogPosition() *nodev1.LogPosition {
 	return &nodev1.LogPosition{BootNumber: position.BootNumber, BootId: position.BootID, Offset: position.Offset}
 }
 
-// getEpochTime returns the zero time for a shard without epochs.
-func (s *store) getEpochTime(shardID uint32) time.Time {
-	if shardID == keyspace.MetadataShard {
+// getEpochTime returns the zero time for a format version without epochs, in which only the metadata group is trusted.
+func (s *store) getEpochTime() time.Time {
+	if format.GetVersion(s.node.LoadTopology()) < format.EpochVersion {
 		return time.Time{}
 	}
 	return time.UnixMilli(s.config.Clock.GetUnixMilli())
@@ -84,7 +84,7 @@ func (v *service) TrustDisk(ctx context.Context, request *nodev1.TrustDiskReques
 		for _, w := range s.workers {
 			if _, err := callWorker(ctx, w, func() (struct{}, error) {
 				for _, hosted := range w.replicas {
-					if slices.Contains(request.ShardIds, hosted.GetShard()) && hosted.TrustDisk(s.getEpochTime(hosted.GetShard())) {
+					if slices.Contains(request.ShardIds, hosted.GetShard()) && hosted.TrustDisk(s.getEpochTime()) {
 						s.logger.Warn("trusting the disk without evidence, at an operator's request", "shard", hosted.GetShard())
 					}
 				}

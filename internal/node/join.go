@@ -154,10 +154,19 @@ func (s *store) replaceTopology(topology *nodev1.Topology) error {
 		n.config.OnTopology(topology)
 	}
 	if err := topology.CheckStoreIsCurrent(s.identity.NodeId, s.identity.StoreId); err != nil {
-		if s.reportDamage(err); topology.FencesStore(s.identity.NodeId, s.identity.StoreId) {
+		if topology.FencesStore(s.identity.NodeId, s.identity.StoreId) {
+			s.reportDamage(err)
 			// The node passes the fence on to other lost stores.
 			n.topology.Store(topology)
 			return n.directory.WriteTopology(topology)
+		}
+		own := &nodev1.NodeStatus{}
+		if err := s.addReplicaStatus(s.ctx, own); err != nil {
+			return err
+		}
+		// Otherwise the controller takes the store back, in a later topology.
+		if !format.HasTrustedReplica(topology, own.Replicas) {
+			s.reportDamage(err)
 		}
 		return nil
 	}

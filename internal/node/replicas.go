@@ -103,7 +103,7 @@ func (s *store) applyPlacement(hosted *hostedReplica) {
 
 // isRevoked reports whether a replica must stay inactive and answer no message. A recovery can still read it.
 func (w *worker) isRevoked(hosted *hostedReplica) bool {
-	return w.store.node.LoadTopology().IsRevoked(hosted.GetShard(), hosted.GetID())
+	return w.store.node.LoadTopology().IsRevoked(hosted.GetShard(), hosted.GetID(), hosted.GetMembership())
 }
 
 func (w *worker) applyTopology() {

@@ -34,8 +34,8 @@ type spaceReport struct {
 	flags transport.Flags
 	// The node is low on space while freeBytes is below reserveBytes.
 	freeBytes, reserveBytes int64
-	// diskBytes is the size of the file system.
-	diskBytes uint64
+	// diskBytes is the size of the file system. Its reserved blocks are in neither usedBytes nor freeBytes.
+	diskBytes, usedBytes uint64
 }
 
 func (r *spaceReport) isLow() bool { return r.flags&transport.FlagLowOnSpace != 0 }
@@ -47,8 +47,8 @@ func (r *spaceReport) describeProblem() string {
 
 // spaceSample is the input of a spaceReport.
 type spaceSample struct {
-	freeBytes int64
-	diskBytes uint64
+	freeBytes            int64
+	diskBytes, usedBytes uint64
 	// The accepted writes need a flush, and the log may need a further segment.
 	memtableBytes, segmentSize int64
 	// workspace is the largest shard, whose snapshot is staged beside its tables, and baseBytes is the part of the reserve for all else.
@@ -59,7 +59,8 @@ type spaceSample struct {
 
 func newSpaceSample(usage vfs.DiskUsage, segmentSize int64) spaceSample {
 	return spaceSample{
-		freeBytes: int64(usage.AvailBytes), diskBytes: usage.TotalBytes, segmentSize: segmentSize, baseBytes: logstore.GetFreeSpaceTarget(usage.TotalBytes) * 5 / 8,
+		freeBytes: int64(usage.AvailBytes), diskBytes: usage.TotalBytes, usedBytes: usage.UsedBytes,
+		segmentSize: segmentSize, baseBytes: logstore.GetFreeSpaceTarget(usage.TotalBytes) * 5 / 8,
 	}
 }
 
@@ -80,7 +81,7 @@ func (s *spaceSample) buildReport(previous transport.Flags) *spaceReport {
 		}
 		return s.baseBytes / 8
 	}
-	report := &spaceReport{freeBytes: s.freeBytes, diskBytes: s.diskBytes, reserveBytes: s.getReserve() + getHysteresis(transport.FlagLowOnSpace)}
+	report := &spaceReport{freeBytes: s.freeBytes, diskBytes: s.diskBytes, usedBytes: s.usedBytes, reserveBytes: s.getReserve() + getHysteresis(transport.FlagLowOnSpace)}
 	if s.freeBytes < s.getReserve()-s.baseBytes/2+getHysteresis(transport.FlagOutOfSpace) {
 		report.flags = transport.FlagOutOfSpace
 	} else {

@@ -66,6 +66,7 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 	status.LogBytes, status.ReplayBytes, status.PinningShardIds = uint64(log.SizeBytes), uint64(log.ReplayBytes), log.PinningShards
 	status.RecoveryId, status.LargestShardBytes = s.recovery.recoveryID.Load(), s.recovery.largestShardBytes.Load()
 	status.TableBytes, status.LogPosition = tables.TableBytes, s.getLogPosition()
+	status.RefusedNodeIds = s.witnesses.listRefusedNodes()
 	s.addClockStatus(status)
 	for _, w := range s.workers {
 		status.MemtableBytes += uint64(w.memtableBytes.Load())
@@ -73,6 +74,7 @@ func (s *store) addStoreStatus(status *nodev1.NodeStatus) {
 	status.SlowReason, status.PurgeProblem = s.health.GetSlowReason(), s.purger.GetProblem()
 	space := s.space.report.Load()
 	status.FreeBytes, status.ReserveBytes, status.DiskBytes = uint64(space.freeBytes), uint64(space.reserveBytes), space.diskBytes
+	status.UsedBytes = space.usedBytes
 	status.Problem = s.describeProblem(space, tables.MaintenanceProblem)
 
 	counters := status.Counters

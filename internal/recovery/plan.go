@@ -96,7 +96,7 @@ func hasRunningMajority(survey *cluster.Survey, shardID uint32) bool {
 	return planner.HasMajority(report.Membership, func(member *nodev1.Member) bool {
 		// A replica in a store that its membership does not name gets no comparison requests, so it may never catch up.
 		replica, isInNamedStore := report.FindReplica(member), survey.Statuses[member.NodeId].GetNode().GetStoreId() == member.StoreId
-		return replica.GetMembership() != nil && (isInNamedStore || replica.CaughtUp) && !survey.Topology.IsRevoked(shardID, member.ReplicaId)
+		return replica.GetMembership() != nil && (isInNamedStore || replica.CaughtUp) && !survey.Topology.IsRevoked(shardID, member.ReplicaId, replica.Membership)
 	})
 }
 

@@ -104,8 +104,11 @@ func (t *Transport) exchangeHellos(c *connection, socket net.Conn) (err error) {
 	}
 	if remote.seen.storeID == t.config.StoreID && !t.config.Log.ContainsPosition(remote.seen.position) {
 		err := fmt.Errorf("old disk: node %d saw log position %+v, which this log does not contain", remote.fromNodeID, remote.seen.position)
-		t.config.OnOldDisk(OldDiskProof{NodeID: uint32(remote.fromNodeID), StoreID: remote.storeID, IsAnswer: dialed, Err: err})
-		return err
+		proof := OldDiskProof{NodeID: uint32(remote.fromNodeID), StoreID: remote.storeID, BootID: remote.seen.position.BootID, IsAnswer: dialed, Err: err}
+		isExcused := t.config.OnOldDisk(proof)
+		if !isExcused {
+			return err
+		}
 	}
 	c.peer = t.GetPeer(uint32(remote.fromNodeID))
 	c.peer.registeredStoreID.Store(remote.storeID)

@@ -24,6 +24,8 @@ type sighting struct {
 type OldDiskProof struct {
 	NodeID  uint32
 	StoreID uint64
+	// BootID is that of the position.
+	BootID uint64
 	// IsAnswer is set if this node has dialed, so the peer's log contains the sighting that it was presented.
 	IsAnswer bool
 	Err      error

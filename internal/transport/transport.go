@@ -59,7 +59,8 @@ type Config struct {
 	OnPeerChange func(peer *Peer, up bool)
 	// OnLateVerification, if set, reports that GetVerifiedStoreID has changed after OnPeerChange.
 	OnLateVerification func()
-	OnOldDisk          func(OldDiskProof)
+	// OnOldDisk may block. The handshake fails unless it excuses the proof.
+	OnOldDisk func(OldDiskProof) (isExcused bool)
 	// OnTick runs before the heartbeats of each tick, and returns their flags.
 	OnTick func() Flags
 }

@@ -31,8 +31,13 @@ var recoveryMutations = []mutation{
 	},
 	{
 		name:         "unverified_peer_becomes_witness",
-		replacements: []replacement{{"internal/node/trust.go", "GetVerifiedStoreID()", "GetLiveStoreID()"}},
+		replacements: []replacement{{"internal/node/trust.go", "GetPeer(descriptor.Id).GetVerifiedStoreID()", "GetPeer(descriptor.Id).GetLiveStoreID()"}},
 		tests:        []testName{nameSimulationTest("TestTrustDisks_KeepsFormerStoresWhenTheMissingNodeReturns")},
+	},
+	{
+		name:         "epoch_skips_no_replica_ids",
+		replacements: []replacement{{"internal/consensus/history.go", "epochReplicaIDGap = 1 << 10", "epochReplicaIDGap = 0"}},
+		tests:        []testName{nameSimulationTest("TestTrustDisks_KeepsServingFromReplacedStores")},
 	},
 	{
 		name:         "trust_ignores_later_witness",

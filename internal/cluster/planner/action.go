@@ -152,7 +152,7 @@ func (p *Planner) FinishAction(action Action, membership *nodev1.Membership, suc
 		shard.leaderID = action.NodeID
 	case action.Kind == EraseReplica:
 		shard.report.Replicas = slices.DeleteFunc(shard.report.Replicas, func(replica Replica) bool { return replica.NodeID == action.NodeID })
-	case membership.GetVersion() == action.Membership.Version+1 && membership.Version > shard.membership.Version:
+	case membership.GetVersion() == action.Membership.Version+1 && membership.IsLaterThan(shard.membership):
 		// A later version could hold stores that are newer than the plan.
 		shard.membership, shard.storedVersion = membership, membership.Version
 	}

@@ -327,7 +327,7 @@ func (m *model) executeShardAction(node *modelNode, action Action) bool {
 		FindMember(next, action.NodeID).Learner = false
 		for replicaID := uint64(1); replicaID < next.NextReplicaId && hasFormerStores(action.Topology.Nodes); replicaID++ {
 			isMember := slices.ContainsFunc(next.Members, func(other *nodev1.Member) bool { return other.ReplicaId == replicaID && !other.IsPlaceholder() })
-			require.Equal(m.t, !isMember, action.Topology.IsRevoked(id, replicaID), "revocation of replica %d of shard %d", replicaID, id)
+			require.Equal(m.t, !isMember, action.Topology.IsRevoked(id, replicaID, nil), "revocation of replica %d of shard %d", replicaID, id)
 		}
 	default:
 		replicaCount := len(m.plan.Topology.Shards[id].NodeIds)

@@ -207,7 +207,7 @@ func TestPlanner_RevokesAFormerStoreOnlyInShardsThatHaveRemovedIt(t *testing.T) 
 	for id, replica := range original.replicas {
 		nodeIDs := placements[id].NodeIds
 		hadMajority := !slices.Contains(nodeIDs, downIDs[0]) || !slices.Contains(nodeIDs, downIDs[1])
-		require.Equal(t, hadMajority, m.plan.Topology.IsRevoked(id, replica.id), "shard %d", id)
+		require.Equal(t, hadMajority, m.plan.Topology.IsRevoked(id, replica.id, nil), "shard %d", id)
 		revokedCounts[hadMajority]++
 	}
 	require.Len(t, revokedCounts, 2)

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/dorellpay/onelog/internal/format"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -46,4 +48,31 @@ func (p *Planner) CheckPlanIsCurrent() error {
 		}
 	}
 	return nil
+}
+
+// FindNewerTopology returns the serving node with the highest topology version above the plan's, or nil. Unless that
+// version supersedes the plan, it comes from changes of the plan whose loss trust-disks has accepted.
+func (p *Planner) FindNewerTopology() (newest *nodev1.NodeDescriptor) {
+	version := p.plan.Topology.Version
+	for _, descriptor := range p.plan.Topology.Nodes {
+		if node := p.nodes[descriptor.Id]; node.status.GetState() == nodev1.NodeStatus_STATE_ACTIVE && node.topologyVersion > version {
+			newest, version = descriptor, node.topologyVersion
+		}
+	}
+	return newest
+}
+
+// RebasePlan returns a plan that continues from a newer topology, because the nodes adopt no lower version. It keeps the
+// format versions and the revoked certificates of plan.
+func RebasePlan(plan *adminv1.Plan, newer *nodev1.Topology) *adminv1.Plan {
+	rebased := &adminv1.Plan{FormatVersion: plan.FormatVersion, Topology: format.MergeTopologies(plan.Topology, newer).CloneVT()}
+	topology := rebased.Topology
+	topology.Version++
+	for _, revoked := range plan.Topology.RevokedCertificates {
+		if !slices.ContainsFunc(topology.RevokedCertificates, revoked.EqualVT) {
+			topology.RevokedCertificates = append(topology.RevokedCertificates, revoked)
+		}
+	}
+	Retarget(rebased)
+	return rebased
 }

@@ -37,7 +37,7 @@ func MergeReports(topology *nodev1.Topology, statuses map[uint32]*nodev1.NodeSta
 			}
 			report := &reports[replica.ShardId]
 			report.Replicas = append(report.Replicas, Replica{descriptor.Id, replica})
-			if replica.Membership.GetVersion() > report.Membership.GetVersion() {
+			if replica.Membership.IsLaterThan(report.Membership) {
 				report.Membership = replica.Membership
 			}
 			if replica.IsLeader && replica.Term > report.Leader.Status.GetTerm() {

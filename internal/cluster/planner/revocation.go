@@ -34,7 +34,7 @@ func (p *Planner) awaitsRevocation(shardID uint32) bool {
 	published, current := p.plan.Topology.FindValidReplicas(shardID), listValidReplicas(p.shards[shardID].membership)
 	// Replica IDs start at 1.
 	addedCount := current.NextReplicaId - max(1, published.GetNextReplicaId())
-	return current.MembershipVersion > published.GetMembershipVersion() && uint64(len(current.ReplicaIds)) < uint64(len(published.GetReplicaIds()))+addedCount
+	return published.Precedes(p.shards[shardID].membership) && uint64(len(current.ReplicaIds)) < uint64(len(published.GetReplicaIds()))+addedCount
 }
 
 // needsRevocation reports whether a shard that lacks a voter has stored a removal that awaits its revocation.
@@ -48,7 +48,7 @@ func (p *Planner) proposeValidReplicas() []*nodev1.ValidReplicas {
 	proposed := make([]*nodev1.ValidReplicas, len(p.shards))
 	for id := range p.shards {
 		shard, published := &p.shards[id], p.plan.Topology.FindValidReplicas(uint32(id))
-		if version := shard.membership.GetVersion(); shard.storedVersion >= version && version > published.GetMembershipVersion() {
+		if shard.storedVersion >= shard.membership.GetVersion() && published.Precedes(shard.membership) {
 			proposed[id] = listValidReplicas(shard.membership)
 		} else {
 			proposed[id] = cmp.Or(published, &nodev1.ValidReplicas{})

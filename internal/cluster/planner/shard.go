@@ -52,10 +52,13 @@ func (p *Planner) updateShards() {
 	for index, report := range MergeReports(p.plan.Topology, statuses) {
 		id, shard := uint32(index), &p.shards[index]
 		shard.report, shard.leaderID = report, report.Leader.NodeID
-		if report.Membership.GetVersion() > shard.membership.GetVersion() {
+		if report.Membership.IsLaterThan(shard.membership) {
+			if report.Membership.HistoryNumber != shard.membership.GetHistoryNumber() {
+				shard.storedVersion = 0
+			}
 			shard.membership = report.Membership
 		}
-		if leader := report.Leader.Status; !leader.GetIsChangingMembership() {
+		if leader := report.Leader.Status; !leader.GetIsChangingMembership() && leader.GetMembership().GetHistoryNumber() == shard.membership.GetHistoryNumber() {
 			shard.storedVersion = max(shard.storedVersion, leader.GetMembership().GetVersion())
 		}
 		p.trackMissingReplica(shard)
@@ -95,12 +98,19 @@ func (s *shardState) isRemoved(replica Replica) bool {
 		FindMember(s.membership, replica.NodeID).GetReplicaId() != replica.Status.ReplicaId
 }
 
-// isGone reports whether a member is damaged, missing, or in a store that has left its node.
+// isGone reports whether a member is damaged, missing, outdated, or in a store that has left its node.
 func (p *Planner) isGone(shard *shardState, member *nodev1.Member) bool {
 	node := p.nodes[member.NodeId]
-	return node == nil || member.StoreId != node.descriptor.StoreId ||
+	return node == nil || member.StoreId != node.descriptor.StoreId || shard.isOutdated(member, node) ||
 		node.damage != nil && node.damage.storeID == member.StoreId ||
 		member.ReplicaId == shard.missingReplicaID && node.full.Round >= shard.missingRound+missingRounds
+}
+
+// isOutdated reports whether a member is in a trusted store that refuses the shard's leader. That leader has seen the
+// store before a rollback, and the refusal ends only once the two share no shard.
+func (s *shardState) isOutdated(member *nodev1.Member, node *nodeState) bool {
+	return slices.Contains(node.status.GetRefusedNodeIds(), s.report.Leader.NodeID) && s.report.FindReplica(member) != nil &&
+		s.report.HasConfirmedLeader() && s.report.Leader.Status.Membership.GetHistoryNumber() == s.membership.HistoryNumber
 }
 
 // hasVoters reports whether each of the nodes has a voter that is not gone.

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/dorellpay/onelog/internal/format"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -18,7 +19,8 @@ const MaxFormerStoreCount = 8
 // hasReturned reports whether status, which may be nil, comes from a former store that may serve again.
 func hasReturned(topology *nodev1.Topology, descriptor *nodev1.NodeDescriptor, status *nodev1.NodeStatus) bool {
 	storeID := status.GetNode().GetStoreId()
-	return slices.Contains(descriptor.FormerStoreIds, storeID) && !slices.Contains(topology.LostStoreIds, storeID)
+	isTrusted := storeID != descriptor.StoreId && format.HasTrustedReplica(topology, status.GetReplicas())
+	return (isTrusted || slices.Contains(descriptor.FormerStoreIds, storeID)) && !slices.Contains(topology.LostStoreIds, storeID)
 }
 
 // replaceStore makes storeID, which differs from the descriptor's store, the current one.
@@ -49,16 +51,18 @@ func (p *Planner) adoptStore(node *nodeState, next *nodev1.NodeDescriptor) {
 	if !node.isCurrent || isNewStore && CheckAdoption(p.plan.Topology, node.descriptor, node.status) != nil || !isNewStore && !node.isActive() && !hasReturned(p.plan.Topology, next, node.status) {
 		return
 	}
+	// The memberships of a trusted store are later than those that the planner has.
+	mayBeObsolete := !isNewStore && !format.HasTrustedReplica(p.plan.Topology, node.status.Replicas)
 	switch {
 	case reported.StoreId == next.StoreId:
 	case p.isKept(node):
 		// The descriptor's store ID may be the only evidence that the directory is that of a lost store.
 		return
-	case !isNewStore && p.isRemovedEverywhere(next.Id, reported.StoreId):
+	case mayBeObsolete && p.isRemovedEverywhere(next.Id, reported.StoreId):
 		// Neither a shard nor a recovery needs the returned store, so it is rejected as an old disk.
 		next.FormerStoreIds = slices.DeleteFunc(next.FormerStoreIds, func(storeID uint64) bool { return storeID == reported.StoreId })
 		return
-	case !isNewStore && !p.mayNeedStore(next.Id, reported.StoreId):
+	case mayBeObsolete && !p.mayNeedStore(next.Id, reported.StoreId):
 		// Every shard is about to confirm that, so a change of leaders does not decide.
 		return
 	default:

@@ -171,11 +171,8 @@ func TestTrustDisks_KeepsFormerStoresWhenTheMissingNodeReturns(t *testing.T) {
 		for _, machine := range trusted {
 			require.Equal(s.t, nodev1.NodeStatus_STATE_ACTIVE, machine.requireStatus().State)
 		}
-		// Its newer topology has revoked their replicas, which keep their records.
+		// Its newer topology has revoked their replicas, which serve nevertheless.
 		s.replaceMachines(missing)
-		time.Sleep(5 * time.Second)
-		_, err := s.recoverWithOptions(recovery.SourceOptions{})
-		require.NoError(s.t, err)
 		s.waitUntilHealthy()
 		require.Equal(s.t, "new", s.readValue(key))
 	})

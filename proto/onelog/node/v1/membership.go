@@ -1,6 +1,8 @@
 // Package nodev1 holds the control interface of a node, and the messages that it stores.
 package nodev1
 
+import "cmp"
+
 // PlaceholderNodeID is the node ID of a placeholder: a voter that has been
 // removed from its node, and stays in the membership to keep the quorum's size.
 const PlaceholderNodeID = 0
@@ -30,6 +32,12 @@ const RecoveryGap = 1 << 16
 // IsRecovered reports whether a recovery has created the membership or a predecessor of it.
 // Origin does not show that, because the releases before format version 4 do not set it.
 func (x *Membership) IsRecovered() bool { return x.GetVersion() >= RecoveryGap }
+
+// IsLaterThan orders the memberships of a shard, of which either may be nil. Within one history that is the order of their versions.
+// The history of a trusted disk repeats the lost versions, but skips the lost replica IDs.
+func (x *Membership) IsLaterThan(other *Membership) bool {
+	return cmp.Or(cmp.Compare(x.GetNextReplicaId(), other.GetNextReplicaId()), cmp.Compare(x.GetVersion(), other.GetVersion())) > 0
+}
 
 // HasWriteQuorum reports whether the quorum is at least a majority of replicaCount.
 func (x *Membership) HasWriteQuorum(replicaCount int) bool {

@@ -20,10 +20,20 @@ func (x *Topology) FindValidReplicas(shardID uint32) *ValidReplicas {
 	return x.ValidReplicas[shardID]
 }
 
-// IsRevoked reports whether a replica must not take part in Raft, because its shard has removed it.
-func (x *Topology) IsRevoked(shardID uint32, replicaID uint64) bool {
+// Precedes reports whether x, which may be nil, comes from an earlier membership.
+func (x *ValidReplicas) Precedes(membership *Membership) bool {
+	return membership.IsLaterThan(&Membership{NextReplicaId: x.GetNextReplicaId(), Version: x.GetMembershipVersion()})
+}
+
+// IsRevoked reports whether a replica must not take part in Raft, because its shard has removed it. membership is an applied one, or nil.
+// A later one can have a removed replica only if trust-disks has accepted the loss of that removal.
+func (x *Topology) IsRevoked(shardID uint32, replicaID uint64, membership *Membership) bool {
 	valid := x.FindValidReplicas(shardID)
-	return replicaID < valid.GetNextReplicaId() && !slices.Contains(valid.ReplicaIds, replicaID)
+	if replicaID >= valid.GetNextReplicaId() || slices.Contains(valid.ReplicaIds, replicaID) {
+		return false
+	}
+	return !valid.Precedes(membership) ||
+		!slices.ContainsFunc(membership.Members, func(member *Member) bool { return member.ReplicaId == replicaID && !member.IsPlaceholder() })
 }
 
 // CheckStoreIsCurrent returns an error if the topology, which is at least as new as a store's own, excludes that store.

@@ -1,0 +1,221 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
+)
+
+// trustedFleet has two copysets. trusted and missing host trustedKey, and intact hosts intactKey.
+type trustedFleet struct {
+	*simulation
+	trusted, missing, intact []*simNode
+	trustedShardIDs          []uint32
+	trustedKey, intactKey    []byte
+}
+
+// lastShardID and shard 1 are in different copysets. With five replicas, the metadata group is in that of shard 1.
+const lastShardID = 2
+
+// newTrustedFleet selects a bare majority of the copyset of shardID.
+func newTrustedFleet(s *simulation, shardID uint32) *trustedFleet {
+	f, placements := &trustedFleet{simulation: s}, s.waitUntilBalanced().topology.Shards
+	nodeIDs := slices.Sorted(slices.Values(placements[shardID].NodeIds))
+	var copyset []*simNode
+	for _, nodeID := range nodeIDs {
+		copyset = append(copyset, s.nodes[nodeID-1])
+	}
+	f.trusted, f.missing, f.intact = copyset[:len(copyset)/2+1], copyset[len(copyset)/2+1:], s.getOtherNodes(copyset...)
+	for id, placement := range placements {
+		if slices.Equal(slices.Sorted(slices.Values(placement.NodeIds)), nodeIDs) {
+			f.trustedShardIDs = append(f.trustedShardIDs, uint32(id))
+		}
+	}
+	f.trustedKey, f.intactKey = s.getKey(shardID, "key"), s.getKey(1+lastShardID-shardID, "key")
+	return f
+}
+
+// runTrustedFleet copies the disks of a majority of shardID, calls beforeLoss, stops all nodes, trusts the copies, writes to them, and calls afterTrust.
+func runTrustedFleet(t *testing.T, replicaCount int, shardID uint32, beforeLoss, afterTrust func(*trustedFleet)) {
+	options := newOptions()
+	options.nodeCount, options.replicaCount, options.shardCount = 2*replicaCount, replicaCount, lastShardID
+	runIdleCluster(t, options, func(s *simulation) {
+		s.createWorkload()
+		f := newTrustedFleet(s, shardID)
+		var oldDisks []*simdisk.Disk
+		for _, machine := range f.trusted {
+			oldDisks = append(oldDisks, machine.getDisk().Clone())
+		}
+		s.crashNodes(simdisk.ProcessCrash, s.nodes...)
+		s.startNodes()
+		// Each start connects to all nodes, so the intact ones store a boot that the old disks lack.
+		s.waitUntilHealthy()
+		s.applyRequest(newPut(f.trustedKey, "lost"))
+		s.applyRequest(newPut(f.intactKey, "intact"))
+		time.Sleep(2 * time.Second)
+		beforeLoss(f)
+
+		s.crashNodes(simdisk.PowerLoss, s.nodes...)
+		s.monitor.allowRecovery(s.nodes...)
+		for index, machine := range f.trusted {
+			machine.replaceDisk(oldDisks[index])
+			machine.startProcess()
+		}
+		time.Sleep(3 * time.Second)
+		require.NoError(s.t, s.trustDisksUntilLed(f.trustedShardIDs...))
+		s.applyRequest(newPut(f.trustedKey, "new"))
+		afterTrust(f)
+		require.NoError(s.t, s.cancelDrains())
+	})
+}
+
+// followRunbook starts the intact nodes with their data and the missing ones empty.
+func (f *trustedFleet) followRunbook() {
+	for _, machine := range f.intact {
+		machine.startProcess()
+	}
+	time.Sleep(10 * time.Second)
+	f.rebuildMissingNodes()
+}
+
+func (f *trustedFleet) rebuildMissingNodes() {
+	f.replaceMachines(f.missing...)
+	time.Sleep(10 * time.Second)
+	require.NoError(f.t, f.cancelDrains())
+	f.waitUntilHealthy()
+	f.requireValues()
+}
+
+func (f *trustedFleet) requireValues() {
+	require.Equal(f.t, "new", f.readValue(f.trustedKey))
+	require.Equal(f.t, "intact", f.readValue(f.intactKey))
+}
+
+func (f *trustedFleet) replaceTrustedStores() { f.replaceStores(f.trusted...) }
+
+func (f *trustedFleet) replaceStores(machines ...*simNode) {
+	for _, machine := range machines {
+		f.monitor.allowRecovery(machine)
+		machine.loseDisk()
+		machine.startProcess()
+		f.waitUntilHealthy()
+	}
+	time.Sleep(5 * time.Second)
+}
+
+func runWithEachMetadataPlacement(t *testing.T, beforeLoss, afterTrust func(*trustedFleet)) {
+	t.Run("trusted metadata", func(t *testing.T) { runTrustedFleet(t, 5, 1, beforeLoss, afterTrust) })
+	t.Run("intact metadata", func(t *testing.T) { runTrustedFleet(t, 5, lastShardID, beforeLoss, afterTrust) })
+}
+
+func TestTrustDisks_LetsShardsMoveBetweenTrustedAndIntactNodes(t *testing.T) {
+	runWithEachMetadataPlacement(t, func(*trustedFleet) {}, func(f *trustedFleet) {
+		diskWithOldSighting := f.intact[0].getDisk().Clone()
+		f.followRunbook()
+		f.drainAndWait(f.intact[0])
+		require.True(f.t, slices.ContainsFunc(f.trusted, func(machine *simNode) bool {
+			return len(machine.requireStatus().Replicas) > len(f.trustedShardIDs)
+		}), "no replica has moved to a trusted node")
+		f.requireValues()
+
+		// The peer is a witness by now, and presents its sighting of the abandoned disk again.
+		f.crashNodes(simdisk.PowerLoss, f.intact[0])
+		f.intact[0].replaceDisk(diskWithOldSighting)
+		f.intact[0].startProcess()
+		time.Sleep(10 * time.Second)
+		for _, machine := range f.trusted {
+			require.Equal(f.t, nodev1.NodeStatus_STATE_ACTIVE, machine.requireStatus().State)
+		}
+	})
+}
+
+// The intact nodes return with a later topology, which has revoked the replicas of the trusted stores.
+func TestTrustDisks_KeepsServingFromReplacedStores(t *testing.T) {
+	runWithEachMetadataPlacement(t, (*trustedFleet).replaceTrustedStores, func(f *trustedFleet) {
+		storeID := f.trusted[0].requireStatus().Node.StoreId
+		f.followRunbook()
+		require.Equal(f.t, storeID, f.trusted[0].requireStatus().Node.StoreId)
+		f.crashNodes(simdisk.PowerLoss, f.nodes...)
+		f.startNodes()
+		f.waitUntilHealthy()
+		f.drainAndWait(f.trusted[0])
+		f.requireValues()
+	})
+}
+
+// The topology of the intact nodes no longer lists the trusted stores as former ones.
+func TestTrustDisks_KeepsServingFromStoresThatWereReplacedTwice(t *testing.T) {
+	replaceTwice := func(f *trustedFleet) {
+		f.replaceTrustedStores()
+		f.replaceTrustedStores()
+	}
+	runWithEachMetadataPlacement(t, replaceTwice, (*trustedFleet).followRunbook)
+}
+
+func (f *trustedFleet) drainTrustedNodes() {
+	for _, machine := range f.trusted {
+		require.NoError(f.t, f.drainNode(recoveryTimeout, machine))
+	}
+	f.waitUntil(recoveryTimeout, "the end of the drains", func() error {
+		_, err := f.surveyHealthyNodes(f.getOtherNodes(f.trusted...))
+		return err
+	})
+}
+
+// The abandoned history has a majority on the intact nodes, which must not replace the trusted one.
+func TestTrustDisks_KeepsTheWritesOfShardsThatHadMovedAway(t *testing.T) {
+	runTrustedFleet(t, 5, lastShardID, (*trustedFleet).drainTrustedNodes, (*trustedFleet).followRunbook)
+}
+
+// The required behavior is that the read fails or returns "new".
+func TestExpectedFailure_ShardThatHadMovedAwayServesNoAbandonedValue(t *testing.T) {
+	runTrustedFleet(t, 5, lastShardID, (*trustedFleet).drainTrustedNodes, func(f *trustedFleet) {
+		f.isolateNodes(f.trusted...)
+		f.startNodes()
+		time.Sleep(5 * time.Second)
+		response := f.applyOnAny(newGet(f.trustedKey, onelogv1.Consistency_CONSISTENCY_LINEARIZABLE), f.getOtherNodes(f.trusted...)...)
+		require.Equal(f.t, "lost", string(response.Results[0].Value))
+		f.healNetwork()
+		time.Sleep(10 * time.Second)
+		f.rebuildMissingNodes()
+	})
+}
+
+// The required behavior is that the node stays active.
+func TestExpectedFailure_TrustedPlanCondemnsNoStoreThatItHasMissed(t *testing.T) {
+	replaceIntactStore := func(f *trustedFleet) { f.replaceStores(f.intact[0]) }
+	runTrustedFleet(t, 5, 1, replaceIntactStore, func(f *trustedFleet) {
+		// These changes raise the version of the plan above that of the intact nodes' topology.
+		for range 3 {
+			f.replaceMachines(f.missing...)
+			time.Sleep(10 * time.Second)
+		}
+		f.monitor.allowRecovery(f.nodes...)
+		f.intact[0].startProcess()
+		time.Sleep(5 * time.Second)
+		require.Equal(f.t, nodev1.NodeStatus_STATE_DAMAGED, f.intact[0].requireStatus().State)
+		f.startNodes()
+		f.waitUntilHealthy()
+		f.requireValues()
+	})
+}
+
+// With three replicas, the metadata group has voters in both copysets. Its replicas on the trusted nodes are old.
+func TestTrustDisks_ReplacesOldReplicasOfShardsThatIntactNodesLead(t *testing.T) {
+	runTrustedFleet(t, 3, 1, func(*trustedFleet) {}, func(f *trustedFleet) {
+		f.startNodes()
+		time.Sleep(10 * time.Second)
+		f.requireValues()
+		require.NoError(f.t, f.trustDisksUntilLed(keyspace.MetadataShard))
+		// This node has abandoned replicas, and completes the majority of the metadata group.
+		f.drainAndWait(f.missing[0])
+		f.requireValues()
+	})
+}

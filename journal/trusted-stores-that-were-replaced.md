@@ -1,0 +1,38 @@
+---
+kind: bug
+area: recovery
+status: open
+---
+# A returning node stopped the shards of trusted stores that had been replaced
+
+**Found by** an independent check by a model. The case with a moved shard was found while writing the tests.
+
+**How it showed.** Three of ten nodes were rebuilt, and later trusted on their earlier disks. When the other copyset returned, their shard stopped.
+If they had been rebuilt twice, the stores with the only copies of the later writes became `damaged`. If the shard had moved away instead, the cluster never became healthy.
+
+**Cause.** A trusted history repeats the lost membership versions and replica IDs, and a trusted plan the lost topology versions. Every comparison therefore preferred what was lost.
+
+**Fix.** An epoch skips 1,024 replica IDs, and memberships are ordered by their next replica ID first. A revocation does not apply to a later membership, and a store with such a
+replica is not condemned for being unlisted, but taken back. From format version 6 the metadata group has epochs too. A controller that finds a higher topology version continues its plan from that.
+
+| Option, judged without building it | Why not |
+|---|---|
+| Raise the membership version, as `recover` does | A marker is confirmed only across one version, so a replica that misses the epoch would wait beside a bare majority |
+| Skip replica IDs by the time, as `recover` does | `recover` ranks a replica that is not loaded by its ID, and would take it for a later recovery |
+| Publish a term with each revocation | The planner and the comparison would still prefer the lost membership |
+| Raise the topology version at the trust | It condemns every store that was replaced on an intact node |
+
+**What failed.** With the order only in the planner, a new learner took the lost membership from a returning voter's answer, and waited for its voters for ever.
+
+**Cost.** Format version 6. Replica IDs take two bytes after a trust. The next promotion of such a shard first waits for a revocation, if any store was ever replaced.
+
+**Tests.** `TestTrustDisks_KeepsServingFromReplacedStores`, `TestTrustDisks_KeepsServingFromStoresThatWereReplacedTwice` and `TestTrustDisks_KeepsTheWritesOfShardsThatHadMovedAway`. All fail without the fix.
+
+**What remains,** each with an expected failure in `trusted_fleet_test.go`:
+
+- A shard that had moved away has a majority in both histories. The returning one need not reach a trusted node, so nothing stops it before the controller has seen both.
+  Closing that needs every start to wait for nodes outside its shards.
+- A trusted plan can overtake the version of a topology that it has not seen, and then condemns the stores that only that topology names. Exempting every store with an unrevoked
+  replica was not built, because the stores that were replaced before format version 3 have no revocations.
+
+A metadata group that is trusted below format version 6 has no epoch, so a revocation still stops it until `recover`. That was not tested.
