@@ -1,7 +1,7 @@
 ---
 kind: bug
 area: monitoring
-status: open
+status: current
 ---
 # The status page showed old text as current, and chance as hot shards
 
@@ -15,8 +15,17 @@ status: open
 
 The cost is that a shard with fewer than about 13 requests/s is not marked at the usual interval of 1.5 s.
 
-**Not fixed.**
+## Moves, transfers and disk use
 
-- `finishTask` counts the steps of a transaction as writes: 570 for 200 transfers. The planner reads the same counter as a shard's load, which the steps are, so the page needs a counter of its own.
-  `test/repro/transfers_inflate_write_rate.py` is an expected failure.
-- The page and `status` show no progress while the replicas of a dead or draining node move, and can name healthy nodes meanwhile. Disk use includes the reserved blocks. These have no test.
+| How it showed | Cause | Fix and test |
+|---|---|---|
+| No progress while the replicas of a dead or draining node moved, or moved back | Only the plan has the pending moves, and the status read the published placements | A sample also fetches the plan. `TestExternalStatusPage_ShowsTheProgressOfMovesOnFifteenNodes` |
+| Healthy nodes had "no contact with their leaders" during moves | The nodes answer at different times, and moves transfer leaders | Such a voter counts only in two polls in a row. `TestSampler_ShowsMovesAndNamesNoHealthyNode`, which showed it in 6 of 8 schedules |
+| 200 transfers counted as 570 writes | The steps of a transaction shared the counters | They have their own, which the planner adds as load. 200 now count as 200. `TestStatus_CountsATransferAcrossShardsAsOneWrite` |
+| Disk use counted reserved blocks | It was the size minus the available bytes | A node reports the used bytes. `TestStatus_OmitsReservedBlocksFromDiskUse` |
+
+One further poll alone left 4 of 48 schedules with a named node: the voter was first seen in a later poll, or an earlier report was combined with a later placement. Now 100 of 100 pass.
+
+On 15 nodes under load, three moves took 29, 60 and 31 s. In the first 10 s the estimates were between 0.7 and 5 times the time that remained, because replicas finish in batches. In the second halves they were within a factor of 2.5.
+
+**Cost.** One read of the plan per poll. While a voter has no link, a sample takes one more poll and 250 ms. `status --check` also fails while a move is pending.

@@ -103,7 +103,7 @@ func TestEstimateTimeLeft_UsesTheSlowerOfReplicasAndBytes(t *testing.T) {
 			ID: 1, PlacedCount: 20, CurrentCount: currentCount, RepairingCount: 20 - currentCount, copyCount: 20 - currentCount,
 			Counters: map[string]uint64{receivedBytesCounter: receivedBytes},
 		}}
-		return &Status{Nodes: nodes, Repair: measureRepair(nodes)}
+		return &Status{Nodes: nodes, Repair: measureRepair(nodes, 0)}
 	}
 	for _, test := range []struct {
 		currentCount    int

@@ -1,12 +1,16 @@
 package cluster
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/cluster/placement"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/keyspace"
+	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -98,30 +102,67 @@ func (p *poller) pollNodes(ctx context.Context) Sample {
 			p.timeouts[survey.GetAddress(id)] = err
 		}
 	}
+	survey.targets = p.fetchTargets(ctx, survey)
 	return Sample{Survey: survey, Time: startTime}
+}
+
+// fetchTargets returns the moves that were pending at the time of survey, or nil if the controller does not answer.
+func (p *poller) fetchTargets(ctx context.Context, survey *Survey) map[uint32]*nodev1.Placement {
+	report := &survey.Shards[keyspace.MetadataShard]
+	if !report.HasConfirmedLeader() {
+		return nil
+	}
+	ctx, cancel := WithRunningTimeout(ctx, statusTimeout)
+	defer cancel()
+	admin := adminv1.NewAdminClient(addressConnection{p.client.Connections, survey.GetAddress(report.Leader.NodeID)})
+	plan, err := admin.GetPlan(ctx, &adminv1.GetPlanRequest{})
+	if err != nil || len(plan.Topology.GetShards()) != len(survey.Shards) {
+		return nil
+	}
+	// A target can also have been published since the survey, or change only the preferred leader.
+	targets := map[uint32]*nodev1.Placement{}
+	for id, published := range survey.Topology.Shards {
+		if target := cmp.Or(plan.Targets[uint32(id)], plan.Topology.Shards[id]); !hasSameNodes(target, published) {
+			targets[uint32(id)] = target
+		}
+	}
+	return targets
 }
 
 // waitForElections polls again while a shard other than failedShards may be electing a leader. Nodes answer at different
 // times, so a poll during a routine transfer finds no confirmed leader either. A shard that has had one keeps that report.
+// Such a poll can also find voters that do not know the new leader yet, so those count only in two polls in a row.
 func (p *poller) waitForElections(ctx context.Context, sample Sample, failedShards []uint32) Sample {
+	previous := make([]planner.ShardReport, len(sample.Survey.Shards))
 	for attempt := range electionPollCount {
 		isWaiting := false
 		for id := range sample.Survey.Shards {
 			_, hasFailed := slices.BinarySearch(failedShards, uint32(id))
-			isWaiting = isWaiting || !hasFailed && isElecting(&sample.Survey.Shards[id])
+			report := &sample.Survey.Shards[id]
+			isWaiting = isWaiting || !hasFailed && isElecting(report) || hasNewDisconnectedVoter(&previous[id], report)
 		}
 		if !isWaiting || clock.Sleep(ctx, sampleInterval<<attempt) != nil {
 			break
 		}
 		next := p.pollNodes(ctx)
 		for id, report := range sample.Survey.Shards {
-			if isElecting(&next.Survey.Shards[id]) && report.HasConfirmedLeader() && next.Survey.GetAddress(report.Leader.NodeID) != "" {
-				next.Survey.Shards[id] = report
+			later := &next.Survey.Shards[id]
+			if (isElecting(later) || hasNewDisconnectedVoter(&report, later)) && report.HasConfirmedLeader() &&
+				next.Survey.GetAddress(report.Leader.NodeID) != "" && hasSameNodes(sample.Survey.Topology.Shards[id], next.Survey.Topology.Shards[id]) {
+				*later = report
 			}
 		}
-		sample = next
+		previous, sample = sample.Survey.Shards, next
 	}
 	return sample
+}
+
+func hasSameNodes(a, b *nodev1.Placement) bool {
+	return placement.GetCopysetKey(a.NodeIds) == placement.GetCopysetKey(b.NodeIds)
+}
+
+func hasNewDisconnectedVoter(earlier, later *planner.ShardReport) bool {
+	return slices.ContainsFunc(listDisconnectedNodes(later), func(nodeID uint32) bool { return !slices.Contains(listDisconnectedNodes(earlier), nodeID) })
 }
 
 // isElecting reports whether a shard has no confirmed leader, although a majority of its voters can elect one.

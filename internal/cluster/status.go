@@ -33,7 +33,7 @@ type Status struct {
 	// and know cluster time, no disk is full, and TimeAheadShards is empty. It follows from Health.
 	Healthy bool   `json:"healthy"`
 	Health  Health `json:"health"`
-	// Repair is nil unless running nodes lack replicas.
+	// Repair is nil unless running nodes lack replicas, or replicas move.
 	Repair *RepairProgress `json:"repair,omitempty"`
 	// LeaderlessShards have no leader that a majority follows.
 	LeaderlessShards []uint32 `json:"leaderless_shards"`
@@ -51,7 +51,7 @@ type Status struct {
 	DamagedReplicas []ShardProblem `json:"damaged_replicas"`
 	// UnderReplicatedShards have fewer running, caught-up voters than placed, or as data shards than the replica count.
 	UnderReplicatedShards []uint32 `json:"under_replicated_shards"`
-	// MovingShards have a membership that differs from their placement.
+	// MovingShards have a membership that differs from their placement, or a pending move.
 	MovingShards []uint32 `json:"moving_shards"`
 	// SpreadShards are data shards whose copyset has several preferred leaders. That is no fault.
 	SpreadShards []uint32 `json:"spread_shards"`
@@ -101,11 +101,16 @@ type NodeStatus struct {
 	FreeBytes  uint64 `json:"free_bytes"`
 	// DiskBytes is the size of the file system, or 0 if it is unknown.
 	DiskBytes uint64 `json:"disk_bytes"`
+	// UsedBytes omits the blocks that the file system reserves, unless the node runs the previous release.
+	UsedBytes uint64 `json:"used_bytes"`
 	// CurrentCount of the PlacedCount replicas that are placed on the node are voters that have caught up.
 	// RepairingCount of the others make progress, because the node can serve and their shards have leaders.
 	PlacedCount    int `json:"placed_count"`
 	CurrentCount   int `json:"current_count"`
 	RepairingCount int `json:"repairing_count"`
+	// IncomingCount replicas move to the node, and are no voters yet. ArrivedCount are, but their moves have not ended.
+	IncomingCount int `json:"incoming_count"`
+	ArrivedCount  int `json:"arrived_count"`
 	// WallClockAheadMs is the node's wall clock minus cluster time.
 	WallClockAheadMs int64 `json:"wall_clock_ahead_ms"`
 	// AwaitsAcceptClock is set while cluster time continues from before a stop of all nodes, until most wall clocks agree with it.
@@ -220,7 +225,7 @@ func (s *Survey) GetStatus() *Status {
 		if shard.LiveVoterCount < len(shard.Placement) || id > 0 && shard.LiveVoterCount < result.ReplicaCount {
 			result.UnderReplicatedShards = append(result.UnderReplicatedShards, shard.ID)
 		}
-		if len(shard.Voters) > 0 && (len(shard.Learners) > 0 || !slices.Equal(shard.Voters, slices.Sorted(slices.Values(shard.Placement)))) {
+		if s.targets[shard.ID] != nil || len(shard.Voters) > 0 && (len(shard.Learners) > 0 || !slices.Equal(shard.Voters, slices.Sorted(slices.Values(shard.Placement)))) {
 			result.MovingShards = append(result.MovingShards, shard.ID)
 		}
 	}
@@ -232,7 +237,7 @@ func (s *Survey) GetStatus() *Status {
 	}
 	slices.SortStableFunc(result.TimeAheadShards, func(a, b ShardStatus) int { return cmp.Compare(b.TimeAheadMs, a.TimeAheadMs) })
 	result.AllShardsHaveLeader = len(result.LeaderlessShards) == 0
-	result.Repair = measureRepair(result.Nodes)
+	result.Repair = measureRepair(result.Nodes, len(s.targets))
 	result.AssessHealth()
 	result.HottestShards = RankShards(result.Shards[1:], ShardStatus.getRequestCount)
 	result.LaggingShards = RankShards(result.Shards, func(shard ShardStatus) uint64 { return shard.Lag })
@@ -246,20 +251,27 @@ func (s *Survey) listWaitingLearners() []ShardProblem {
 	})
 }
 
-// listDisconnectedVoters omits a stopped or damaged replica, which has its own reason.
 func (s *Survey) listDisconnectedVoters() []ShardProblem {
 	problems := []ShardProblem{}
 	for id, report := range s.Shards {
-		if !report.HasConfirmedLeader() {
-			continue
-		}
-		for _, member := range report.Membership.GetMembers() {
-			if replica := report.FindReplica(member); !member.Learner && replica != nil && replica.LeaderNodeId == 0 && replica.Damage == "" && replica.Divergence == "" {
-				problems = append(problems, ShardProblem{uint32(id), member.NodeId, fmt.Sprintf("the voter has no contact with its leader on node %d", report.Leader.NodeID)})
-			}
+		for _, nodeID := range listDisconnectedNodes(&report) {
+			problems = append(problems, ShardProblem{uint32(id), nodeID, fmt.Sprintf("the voter has no contact with its leader on node %d", report.Leader.NodeID)})
 		}
 	}
 	return problems
+}
+
+// listDisconnectedNodes omits a stopped or damaged voter, which has its own reason.
+func listDisconnectedNodes(report *planner.ShardReport) (nodeIDs []uint32) {
+	if !report.HasConfirmedLeader() {
+		return nil
+	}
+	for _, member := range report.Membership.GetMembers() {
+		if replica := report.FindReplica(member); !member.Learner && replica != nil && replica.LeaderNodeId == 0 && replica.Damage == "" && replica.Divergence == "" {
+			nodeIDs = append(nodeIDs, member.NodeId)
+		}
+	}
+	return nodeIDs
 }
 
 // CannotServe reports whether a running node with replicas has a problem.
@@ -279,8 +291,8 @@ func (n NodeStatus) DescribeState() string {
 	case state != "active":
 	case n.isStalled():
 		state = "not serving"
-	case n.copyCount > 0:
-		state = fmt.Sprintf("receiving replicas (%d of %d)", n.CurrentCount, n.PlacedCount)
+	case n.copyCount+n.IncomingCount > 0:
+		state = fmt.Sprintf("receiving replicas (%d of %d)", n.CurrentCount+n.ArrivedCount, n.PlacedCount+n.ArrivedCount+n.IncomingCount)
 	case n.RepairingCount > 0:
 		state = fmt.Sprintf("catching up (%d of %d)", n.CurrentCount, n.PlacedCount)
 	case !n.Ready:
@@ -298,12 +310,12 @@ func (n NodeStatus) DescribeState() string {
 	return state
 }
 
-// DescribeDiskUse returns the used share of the node's file system, or "-" if that is unknown.
+// DescribeDiskUse returns the used share of the space that the node can use, as df does, or "-" if that is unknown.
 func (n NodeStatus) DescribeDiskUse() string {
 	if n.DiskBytes == 0 {
 		return "-"
 	}
-	return fmt.Sprintf("%.0f%%", 100-100*float64(n.FreeBytes)/float64(n.DiskBytes))
+	return fmt.Sprintf("%.0f%%", 100*float64(n.UsedBytes)/float64(n.UsedBytes+n.FreeBytes))
 }
 
 func listSpreadShards(topology *nodev1.Topology) []uint32 {
@@ -344,15 +356,21 @@ func (s *Survey) summarizeNode(descriptor *nodev1.NodeDescriptor) NodeStatus {
 	}
 	node.LogBytes, node.ReplayBytes, node.SlowReason = reported.LogBytes, reported.ReplayBytes, reported.SlowReason
 	node.FreeBytes, node.DiskBytes, node.IsDiskFull = reported.FreeBytes, reported.DiskBytes, reported.IsDiskFull()
+	node.UsedBytes = cmp.Or(reported.UsedBytes, reported.DiskBytes-min(reported.DiskBytes, reported.FreeBytes))
 	node.TableBytes, node.MemtableBytes = reported.TableBytes, reported.MemtableBytes
 	node.ReplicaCount, node.PinningShards, node.Counters = len(reported.Replicas), reported.PinningShardIds, reported.Counters
 	for _, replica := range reported.Replicas {
-		node.Ready = node.Ready && !replica.IsLagging
+		// A replica that moves to or from the node is expected to lag.
+		node.Ready = node.Ready && (!replica.IsLagging || !s.isPlaced(replica.ShardId, node.ID))
 		if replica.Throttled {
 			node.ThrottledShards = append(node.ThrottledShards, replica.ShardId)
 		}
 	}
 	return node
+}
+
+func (s *Survey) isPlaced(shardID, nodeID uint32) bool {
+	return int(shardID) < len(s.Topology.Shards) && slices.Contains(s.Topology.Shards[shardID].NodeIds, nodeID)
 }
 
 // summarizeShard also adds the shard's replicas, leader and lag to nodes.
@@ -385,6 +403,7 @@ func (s *Survey) summarizeShard(id uint32, nodes map[uint32]*NodeStatus) ShardSt
 	}
 	shard.LiveVoterCount, shard.majoritySize = len(liveVoterIDs), (len(shard.Voters)+placeholderCount)/2+1
 	s.countPlacedReplicas(id, liveVoterIDs, nodes)
+	s.countMovingReplicas(id, shard.Voters, nodes)
 	slices.Sort(shard.Voters)
 	if !report.HasConfirmedLeader() {
 		return shard

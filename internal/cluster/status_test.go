@@ -93,3 +93,12 @@ func TestStatus_RanksHottestShardsByRateUnlessIdle(t *testing.T) {
 	idle.rankByRate(withWrites(1000, 10), time.Second)
 	require.Equal(t, uint32(1), idle.HottestShards[0].ID)
 }
+
+func TestStatus_OmitsReservedBlocksFromDiskUse(t *testing.T) {
+	status := summarizeEditedStatuses(func(statuses map[uint32]*nodev1.NodeStatus) {
+		statuses[1].DiskBytes, statuses[1].FreeBytes, statuses[1].UsedBytes = 1000, 400, 100
+		// The previous release reports no used bytes.
+		statuses[2].DiskBytes, statuses[2].FreeBytes = 1000, 400
+	})
+	require.Equal(t, []string{"20%", "60%", "-"}, []string{status.Nodes[0].DescribeDiskUse(), status.Nodes[1].DescribeDiskUse(), status.Nodes[2].DescribeDiskUse()})
+}

@@ -89,6 +89,9 @@ type Survey struct {
 	Failures map[uint32]error
 	// Shards is indexed by shard ID.
 	Shards []planner.ShardReport
+
+	// targets has the pending moves by shard ID. Only a Sampler sets it, and only while the metadata group has a leader.
+	targets map[uint32]*nodev1.Placement
 }
 
 // TakeSurvey polls all nodes of a topology, or of a newer one that a node holds.

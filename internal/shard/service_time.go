@@ -27,6 +27,6 @@ func (s *Shard) tickServiceClock() {
 
 func (s *Shard) canAnswerRepeats() bool {
 	// A restored cluster takes no traffic until all of its shards are installed.
-	awaitsRestore := s.writeCount == 0 && s.host.MayBeRestoring()
+	awaitsRestore := s.writeCount+s.stepCount == 0 && s.host.MayBeRestoring()
 	return s.HasLiveMajority() && !s.LacksWriteQuorum() && !s.leader.isStalled() && !s.mustWait() && !awaitsRestore
 }

@@ -77,8 +77,8 @@ type Shard struct {
 	// taskCounts counts the tasks that have no reply yet, by taskKind.
 	taskCounts [kindScan + 1]int
 	// originals are writes that a retry can join, by a hash of their idempotency key.
-	originals             map[uint32]*Task
-	writeCount, readCount uint64
+	originals                        map[uint32]*Task
+	writeCount, readCount, stepCount uint64
 
 	follower    followerReads
 	freshness   freshness
@@ -118,7 +118,8 @@ func (s *Shard) ExportState() *nodev1.AppliedState {
 // GetStatus returns the fields of the status that the replica knows.
 func (s *Shard) GetStatus() *nodev1.ReplicaStatus {
 	status := s.Group.GetStatus()
-	status.WriteCount, status.ReadCount, status.BlockedExpiryKey = s.writeCount, s.readCount, s.getBlockedExpiryKey()
+	status.WriteCount, status.ReadCount, status.StepCount = s.writeCount, s.readCount, s.stepCount
+	status.BlockedExpiryKey = s.getBlockedExpiryKey()
 	intentCount, decisionCount := s.state.GetTransactionCounts()
 	status.IntentCount, status.DecisionCount = uint32(intentCount), uint32(decisionCount)
 	if s.IsReadyLeader() {

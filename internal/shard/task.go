@@ -281,12 +281,14 @@ func (s *Shard) finishTask(task *Task, response *onelogv1.Response) {
 	}
 	s.releaseTask(task)
 	task.reportQueueDelay(response)
-	if response.Error == nil {
-		if task.IsWrite() {
-			s.writeCount++
-		} else {
-			s.readCount++
-		}
+	switch {
+	case response.Error != nil:
+	case task.Request.Step != nil:
+		s.stepCount++
+	case task.IsWrite():
+		s.writeCount++
+	default:
+		s.readCount++
 	}
 	// The tasks of a batch share an allocation, which must not keep the response alive.
 	task.response = nil

@@ -37,14 +37,19 @@ func (r *shardRates) observeStatus(status *nodev1.NodeStatus) {
 	}
 	startCounts := make(map[uint32]uint64, len(r.start.Replicas))
 	for _, replica := range r.start.Replicas {
-		startCounts[replica.ShardId] = replica.WriteCount + replica.ReadCount
+		startCounts[replica.ShardId] = countRequests(replica)
 	}
 	*r = shardRates{start: status, byShard: make(map[uint32]float64)}
 	for _, replica := range status.Replicas {
-		if count, startCount := replica.WriteCount+replica.ReadCount, startCounts[replica.ShardId]; count > startCount {
+		if count, startCount := countRequests(replica), startCounts[replica.ShardId]; count > startCount {
 			r.byShard[replica.ShardId] = float64(count-startCount) / elapsed.Seconds()
 		}
 	}
+}
+
+// countRequests includes the steps of transactions, which load a leader as its clients' requests do.
+func countRequests(replica *nodev1.ReplicaStatus) uint64 {
+	return replica.WriteCount + replica.ReadCount + replica.StepCount
 }
 
 // proposeBalance returns the published placements with the leaders of spread copysets divided
