@@ -26,6 +26,6 @@ The cost is that a shard with fewer than about 13 requests/s is not marked at th
 
 One further poll alone left 4 of 48 schedules with a named node: the voter was first seen in a later poll, or an earlier report was combined with a later placement. Now 100 of 100 pass.
 
-On 15 nodes under load, three moves took 29, 60 and 31 s. In the first 10 s the estimates were between 0.7 and 5 times the time that remained, because replicas finish in batches. In the second halves they were within a factor of 2.5.
+On 15 nodes under load, three moves took 29, 60 and 31 s. In the first 10 s the estimates were between 0.6 and 6 times the time that remained, because replicas finish in batches. In the second halves they were at most 16 s off.
 
 **Cost.** One read of the plan per poll. While a voter has no link, a sample takes one more poll and 250 ms. `status --check` also fails while a move is pending.
