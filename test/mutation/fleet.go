@@ -65,7 +65,7 @@ func init() {
 		},
 		{
 			name:         "lagging_node_counts_as_ready",
-			replacements: []replacement{{"internal/cluster/status.go", "node.Ready = node.Ready && !replica.IsLagging", ""}},
+			replacements: []replacement{{"internal/cluster/status.go", "node.Ready = node.Ready && (!replica.IsLagging || !s.isPlaced(replica.ShardId, node.ID))", ""}},
 			tests:        []testName{nameSimulationTest("TestHealth_FailsWhileAReconnectedVoterLags/log")},
 		},
 	}...)
