@@ -11,9 +11,9 @@ status: open
 |---|---|
 | The erasure simulation ran one seed | It runs four again, and passes. They take 35 core-seconds, from 13 |
 | The relay past a cut link got 1,100 ms instead of 850 | It has 850 ms again, since a silent link is [unusable sooner](stalled-connection-after-partition.md) |
-| The handler queue had to refuse from a delay of 100 ms instead of 60 | It [refuses only above 60 ms](credits.md). `TestExpectedFailure_HandlerQueueRefusesAtLastingDelayOf60ms` shows that. New cases require no refusal at 15 ms, and that refusals continue at 30 and 60 ms |
-
-The handler queue's limit stays missed. It follows from a decision that was measured, and a change needs those measurements again.
+| The handler queue had to refuse from a delay of 100 ms instead of 60 | It [refuses at 60 ms again](handler-queue-limit.md) |
+| The test of refusals in a slowdown was changed | It has 20 s again, with [a fix](slow-shards-count-as-stalled.md) |
+| The test that leaves a hot shard alone no longer saturated all cores | Its original form still fails, because leaders move only to a node with room. `TestExpectedFailure_SharesLeaveAHotShardAloneWhileAllNodesAreSaturated` shows that in the planner's model |
 
 **The alerts.** `OneLogClusterDown` and `OneLogRestorePointOld` compared `up` with 0. A job without a target has no such series, so neither fired after service discovery had removed the targets,
 or for a misspelled job. Both now also test `absent()`. The cost is that a cluster without an archive must delete the second rule. All other rules are silent then too, and these two cover them.

@@ -28,4 +28,6 @@ One further poll alone left 4 of 48 schedules with a named node: the voter was f
 
 On 15 nodes under load, three moves took 29, 60 and 31 s. In the first 10 s the estimates were between 0.6 and 6 times the time that remained, because replicas finish in batches. In the second halves they were at most 16 s off.
 
+On 15 nodes with 300 shards, the page showed 765 to 916 writes/s for 800 transfers/s, and no hot shard at a uniform 100 writes/s. Disk use was 53%, as in `df`.
+
 **Cost.** One read of the plan per poll. While a voter has no link, a sample takes one more poll and 250 ms. `status --check` also fails while a move is pending.
