@@ -45,6 +45,8 @@ type Manifest struct {
 
 	// name is empty until the manifest is stored.
 	name string
+	// shardEnds is nil unless ExtendPoint has set it. It has the end of shard i+1 at index i.
+	shardEnds []shardEnd
 }
 
 // GetFormatVersion returns the highest format version of the shards.

@@ -111,6 +111,13 @@ func (a *Archive) ReadPositions(ctx context.Context, point *Manifest) ([]*nodev1
 	if point.LastSegment == 0 {
 		return nil, retry.MarkPermanent(fmt.Errorf("the backup in %s has no log", a.location))
 	}
+	if point.shardEnds != nil {
+		positions := make([]*nodev1.LogRange, len(point.shardEnds))
+		for index, end := range point.shardEnds {
+			positions[index] = end.position
+		}
+		return positions, nil
+	}
 	header, err := a.ReadHeader(ctx, point.ArchiveID, point.LastSegment)
 	if err != nil {
 		return nil, err

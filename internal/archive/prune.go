@@ -26,6 +26,12 @@ type PruneResult struct {
 const DeleteMarkerNotice = "the bucket is versioned, so the objects only have delete markers: " +
 	"they take space and keep erased values until the bucket's rule for noncurrent versions has expired them"
 
+// IsPruned reports whether the archive is known to have only manifests that follow manifest.
+func (a *Archive) IsPruned(ctx context.Context, manifest *Manifest) bool {
+	names, err := a.ListManifests(ctx)
+	return err == nil && len(names) > 0 && names[0] > manifest.name
+}
+
 // Prune deletes the objects that no restore point from keepTime on needs. It keeps the newest manifest, and with a zero
 // keepTime all. It may run beside a writer, and may be interrupted: a manifest goes before the objects that it names.
 // It deletes nothing if the backup that would become the oldest is damaged.

@@ -58,21 +58,22 @@ func (a *Archive) Replay(ctx context.Context, point *Manifest, shardIDs []uint32
 	if err != nil {
 		return nil, err
 	}
-	shards, firstSegment := make([]*replayedShard, len(shardIDs)), point.LastSegment+1
+	shards, firstSegment, lastSegment := make([]*replayedShard, len(shardIDs)), point.LastSegment+1, uint64(0)
 	for index, shardID := range shardIDs {
 		shards[index] = &replayedShard{file: point.Shards[shardID-1]}
 		source.shards[shardID], firstSegment = shards[index], min(firstSegment, shards[index].file.FirstSegment)
+		lastSegment = max(lastSegment, point.getLastSegment(shardID))
 	}
 	err = runConcurrently(ctx, len(shards), getRequestLimit(), func(ctx context.Context, index int) (err error) {
 		shards[index].state, err = a.readState(ctx, shards[index].file, point.IsEncrypted)
 		return err
 	})
 	if err == nil {
-		err = source.applySegments(ctx, shards, firstSegment, cmp.Or(options.MemoryBytes, defaultReplayMemory))
+		err = source.applySegments(ctx, shards, firstSegment, lastSegment, cmp.Or(options.MemoryBytes, defaultReplayMemory))
 	}
 	for _, shard := range shards {
 		if expected := positions[shard.file.ShardID-1]; err == nil && (shard.state.Index != expected.LastIndex || shard.state.Term != expected.LastTerm) {
-			err = a.newDamageError(getSegmentName(point.LastSegment), fmt.Errorf("shard %d ends at index %d of term %d, expected index %d of term %d",
+			err = a.newDamageError(getSegmentName(point.getLastSegment(shard.file.ShardID)), fmt.Errorf("shard %d ends at index %d of term %d, expected index %d of term %d",
 				shard.file.ShardID, shard.state.Index, shard.state.Term, expected.LastIndex, expected.LastTerm))
 		}
 	}
@@ -83,13 +84,13 @@ func (a *Archive) Replay(ctx context.Context, point *Manifest, shardIDs []uint32
 	return source, nil
 }
 
-func (s *Source) applySegments(ctx context.Context, shards []*replayedShard, firstSegment uint64, maxBytes int64) error {
+func (s *Source) applySegments(ctx context.Context, shards []*replayedShard, firstSegment, lastSegment uint64, maxBytes int64) error {
 	writeRuns := func() error {
 		return runConcurrently(ctx, len(shards), runtime.GOMAXPROCS(0), func(_ context.Context, index int) error {
 			return shards[index].writeRun(s.runFile)
 		})
 	}
-	reader := s.archive.NewSegmentReader(ctx, s.Point, firstSegment, s.Point.LastSegment, slices.Collect(maps.Keys(s.shards)))
+	reader := s.archive.NewSegmentReader(ctx, s.Point, firstSegment, lastSegment, slices.Collect(maps.Keys(s.shards)))
 	defer reader.Close()
 	for appliedBytes := int64(0); ; {
 		segment, err := reader.ReadSegment()
@@ -100,7 +101,8 @@ func (s *Source) applySegments(ctx context.Context, shards []*replayedShard, fir
 		}
 		parts := slices.DeleteFunc(segment.Body.Shards, func(part *nodev1.SegmentBody_Shard) bool {
 			shard := s.shards[part.ShardId]
-			return shard == nil || segment.Header.Sequence < shard.file.FirstSegment || part.HistoryNumber != shard.file.HistoryNumber
+			return shard == nil || segment.Header.Sequence < shard.file.FirstSegment || segment.Header.Sequence > s.Point.getLastSegment(part.ShardId) ||
+				part.HistoryNumber != shard.file.HistoryNumber
 		})
 		err = runConcurrently(ctx, len(parts), runtime.GOMAXPROCS(0), func(_ context.Context, index int) error {
 			if err := s.shards[parts[index].ShardId].applyBatch(parts[index].Batch); err != nil {

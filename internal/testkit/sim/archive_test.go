@@ -620,6 +620,30 @@ func TestArchive_NamesNoPrunedSnapshotAfterItHasMissedAManifest(t *testing.T) {
 	})
 }
 
+func TestVerifyBackup_OmitsTheBackupsThatAPruneDeletesMeanwhile(t *testing.T) {
+	runIdleCluster(t, newOptions(), func(s *simulation) {
+		directory := newBackupDirectory()
+		opened, err := directory.Open()
+		require.NoError(s.t, err)
+		run := s.startArchive(directory, backup.ArchiveOptions{BackupInterval: 3 * time.Second})
+		s.waitUntil(recoveryTimeout, "a third manifest", func() error {
+			if names, err := opened.ListManifests(s.ctx); len(names) < 3 {
+				return errors.Join(fmt.Errorf("the manifests are %v", names), err)
+			}
+			return nil
+		})
+		run.stop()
+
+		prune := sync.OnceFunc(func() {
+			_, err := opened.Prune(s.ctx, time.Now().Add(time.Hour))
+			assert.NoError(s.t, err)
+		})
+		spans, err := backup.Verify(s.ctx, directory, func(int, int) { prune() })
+		require.NoError(s.t, err)
+		require.Len(s.t, spans, 1)
+	})
+}
+
 // The first node publishes the cuts, and each copyset has one leader.
 func TestArchive_HasARecentPointWhileAnyOneNodeHangs(t *testing.T) {
 	t.Parallel()
