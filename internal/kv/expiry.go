@@ -200,7 +200,7 @@ func (e *Evaluator) expireRecord(task *expiryTask, owner *Task, now uint64, scra
 		if isBlocked {
 			retryIntervalMs = expiryRetryIntervalMs
 		}
-		e.endTimer(task.timerKey, retryIntervalMs, now, scratch)
+		e.endTimer(task.timerKey, retryIntervalMs, isBlocked, now, scratch)
 	}
 	return true
 }

@@ -99,6 +99,28 @@ func TestSweep_EndsAtAFullEntryAndTheNextContinues(t *testing.T) {
 	require.Equal(t, fmt.Sprint(holdCount), string(shard.readRecord(refundKey).Value))
 }
 
+// A check would wait for as long as the holder's home is down, in the budget of other transactions.
+func TestSweep_ChecksNoRecordWhoseExpiryMeetsAStuckHolder(t *testing.T) {
+	shard, prepare := newTestShard(t), buildPut(refundKey, []byte("0"), 0)
+	shard.executeRequest(buildHold(t, "{p}/hold", 5, 25))
+	prepare.Session, prepare.Step = nil, &onelogv1.Step{Type: request.Prepare, AttemptId: 1}
+	intentID := shard.executeRequest(prepare).IntentId
+	shard.now += 10
+	require.Len(t, shard.runSweep().lockedKeys, 1)
+	shard.sweepAll()
+	locks := shard.evaluator.GetLocks()
+	locks.MarkStuck(locks.FindHolder(1))
+	shard.now += lockedRetryIntervalMs
+	sweep := shard.runSweep()
+	require.Equal(t, 1, sweep.foundCount)
+	require.Empty(t, sweep.lockedKeys)
+
+	shard.executeRequest(&onelogv1.Request{Step: &onelogv1.Step{Type: request.Commit, AttemptId: 1, IntentId: intentID}})
+	shard.now += lockedRetryIntervalMs
+	shard.sweepAll()
+	require.Equal(t, "25", string(shard.readRecord(refundKey).Value))
+}
+
 func TestOnExpiry_RunsBeforeTheFirstReadAtItsDeadline(t *testing.T) {
 	shard := newTestShard(t)
 	shard.executeRequest(buildHold(t, "{p}/hold", 100, 25))

@@ -42,6 +42,27 @@ func TestImportedPut_WaitsForAResumeAfterAnyNumberOfImports(t *testing.T) {
 	require.Equal(t, fmt.Sprint(1000+importCount), string(shard.readRecord(refundKey).Value))
 }
 
+func TestSweep_OfANewTermRunsRecentTimersBeforeItHasPassedTheSuspendedOnes(t *testing.T) {
+	const suspendedCount = 4 * maxExpiryCount
+	shard := newTestShard(t)
+	for index := range uint64(suspendedCount) {
+		shard.importHold(1, fmt.Sprint("{p}/imported/", index), 1+index)
+	}
+	shard.executeRequest(buildHold(t, "{p}/overdue", 10, 10_000))
+	shard.executeRequest(buildHold(t, "{p}/recent", 60_000, 100_000))
+	shard.applyAll()
+	shard.restartShard()
+	shard.now += 60_000
+	shard.runSweep()
+	shard.runSweep()
+	require.Equal(t, "100000", string(shard.readRecord(refundKey).Value))
+	shard.sweepAll()
+	require.Equal(t, "110000", string(shard.readRecord(refundKey).Value))
+	shard.resumeShard()
+	shard.sweepAll()
+	require.Equal(t, fmt.Sprint(110_000+suspendedCount), string(shard.readRecord(refundKey).Value))
+}
+
 func TestImportedPut_DoesNotSuspendAResumedRecordAgain(t *testing.T) {
 	shard := newTestShard(t)
 	shard.importHold(1, "{p}/resumed", 1)

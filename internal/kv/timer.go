@@ -10,6 +10,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/shardtime"
+	"github.com/dorellpay/onelog/internal/txn/lock"
 	"github.com/dorellpay/onelog/internal/wire"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -26,6 +27,8 @@ const (
 	retrySpacingMs, maxRetryDelayMs = 25, 600_000
 	// minSweepLimit is the least that GetSweepLimit returns.
 	minSweepLimit = 16
+	// recentTimerAgeMs covers the timers that have become due during a change of leaders.
+	recentTimerAgeMs = 5000
 )
 
 type sweepKind uint8
@@ -34,18 +37,21 @@ const (
 	sweepOfTimers sweepKind = iota
 	sweepOfErasure
 	sweepOfCleanup
+	sweepOfOldTimers
 	sweepKindCount
 )
 
 // sweepState is the position of a leader in the shard's timers. A timer is a record that asks the leader to
 // examine a key at a time. It is harmless if the key has changed, so no write of that key has to find it.
 //
-// Invariant: each timer that the term has not ended is at or after position, or is covered by State.firstNewTimerMs,
+// Invariant: each timer that the term has not ended is at or after position, or in [oldPosition, oldEnd), or is covered by State.firstNewTimerMs,
 // is not applied yet, or belongs to a suspended record. A term begins at the first key, because the entries that ended timers before may be lost.
 type sweepState struct {
 	// position is a timer's engine key without the prefix, or nil before the first sweep.
 	position                 []byte
 	blockedKey, suspendedKey []byte
+	// A term that begins with a suspension passes the earlier timers separately, because any number may be suspended. oldEnd is nil after that.
+	oldPosition, oldEnd []byte
 	// lastKind is that of the last sweep. The kinds that are due take turns.
 	lastKind sweepKind
 	// foundCount is the number of due timers that the last scan of them has found.
@@ -59,11 +65,13 @@ type sweepState struct {
 type sweepRange struct {
 	lower, upper []byte
 	now          uint64
+	// position is the field of the sweepState that a sweep of timers advances.
+	position *[]byte
 	// scanTimers takes up to limit timers, and sets foundCount, hasMarker and nextPosition.
 	limit, foundCount int
 	hasMarker         bool
 	nextPosition      []byte
-	// lockedKeys are the due records whose expiry has met a lock.
+	// lockedKeys are the due records whose expiry has met a lock, but none of a stuck holder.
 	lockedKeys [][]byte
 	// One of erasure and cleanup is set if the sweep is a step of that instead.
 	erasure *erasureStep
@@ -112,7 +120,8 @@ func (e *Evaluator) deleteTimer(timerKey []byte, now uint64, scratch *Scratch) {
 }
 
 // endTimer deletes a timer whose key was examined at now, and starts another unless retryIntervalMs is 0.
-func (e *Evaluator) endTimer(timerKey []byte, retryIntervalMs, now uint64, scratch *Scratch) {
+// The retries for an obstacle that isLasting take turns.
+func (e *Evaluator) endTimer(timerKey []byte, retryIntervalMs uint64, isLasting bool, now uint64, scratch *Scratch) {
 	if timeMs := getTimerTime(timerKey); timeMs > now {
 		// The time has fallen since the sweep began.
 		e.state.coverTimer(timeMs)
@@ -122,7 +131,7 @@ func (e *Evaluator) endTimer(timerKey []byte, retryIntervalMs, now uint64, scrat
 	if retryIntervalMs != 0 {
 		// The rounding merges the timers of one key.
 		retryTimeMs := (now/retryIntervalMs + 1) * retryIntervalMs
-		if retryIntervalMs == expiryRetryIntervalMs {
+		if isLasting {
 			retryTimeMs = e.timers.scheduleRetry(retryTimeMs)
 		}
 		e.logTimer(getTimerSlot(timerKey), retryTimeMs, timerKey[timerKeyOffset:], scratch)
@@ -140,10 +149,13 @@ func (s *sweepState) scheduleRetry(minTimeMs uint64) uint64 {
 	return s.retryTimeMs
 }
 
-// postponeTimer lets a sweep pass a record whose expiry has met a lock.
+// postponeTimer lets a sweep pass a record whose expiry has met a lock. scratch has the claims of that expiry.
 func (e *Evaluator) postponeTimer(timerKey []byte, sweep *sweepRange, now uint64, scratch *Scratch) {
-	sweep.lockedKeys = append(sweep.lockedKeys, timerKey[timerKeyOffset:])
-	e.endTimer(timerKey, lockedRetryIntervalMs, now, scratch)
+	isStuck := slices.ContainsFunc(scratch.claims, func(claim lock.Claim) bool { return e.locks.MeetsStuckHolder(&claim) })
+	if !isStuck {
+		sweep.lockedKeys = append(sweep.lockedKeys, timerKey[timerKeyOffset:])
+	}
+	e.endTimer(timerKey, lockedRetryIntervalMs, isStuck, now, scratch)
 }
 
 // GetLockedKeys returns the due records that a sweep has passed because of locks. A read of one
@@ -183,18 +195,21 @@ func (e *Evaluator) BeginSweep(task *Task, now uint64) {
 }
 
 func (e *Evaluator) newSweep(now uint64) *sweepRange {
+	prefix, position, upper := e.state.timerPrefix, &e.timers.position, getTimerEnd(e.state.timerPrefix)
 	for range sweepKindCount {
 		e.timers.lastKind = (e.timers.lastKind + 1) % sweepKindCount
 		if kind := e.timers.lastKind; kind == sweepOfErasure && e.erasurePosition.partitionKey != nil {
 			return e.newErasureSweep(e.host.GetEntrySizeLimit())
 		} else if kind == sweepOfCleanup && e.isCleanupDue() {
 			return e.newCleanupSweep()
+		} else if kind == sweepOfOldTimers && e.timers.isOldTimerDue(now) {
+			position, upper = &e.timers.oldPosition, slices.Concat(prefix, e.timers.oldEnd)
+			break
 		} else if kind == sweepOfTimers && e.isTimerDue(now) {
 			break
 		}
 	}
-	prefix := e.state.timerPrefix
-	return &sweepRange{lower: slices.Concat(prefix, e.timers.position), upper: getTimerEnd(prefix), now: now, limit: e.GetSweepLimit()}
+	return &sweepRange{lower: slices.Concat(prefix, *position), upper: upper, position: position, now: now, limit: e.GetSweepLimit()}
 }
 
 // GetSweepLimit returns the most records that the next sweep expires. It doubles while sweeps reach it.
@@ -205,7 +220,11 @@ func (e *Evaluator) GetSweepLimit() int {
 // IsSweepDue reports whether a timer may be due at now, or an erasure or a cleanup can continue. No sweep may be in progress.
 func (e *Evaluator) IsSweepDue(now uint64) bool {
 	hasErasure := e.findErasure()
-	return e.isTimerDue(now) || hasErasure || e.isCleanupDue()
+	return e.isTimerDue(now) || hasErasure || e.isCleanupDue() || e.timers.isOldTimerDue(now)
+}
+
+func (s *sweepState) isOldTimerDue(now uint64) bool {
+	return s.oldEnd != nil && binary.BigEndian.Uint64(s.oldPosition) <= now
 }
 
 func (e *Evaluator) isTimerDue(now uint64) bool {
@@ -213,7 +232,11 @@ func (e *Evaluator) isTimerDue(now uint64) bool {
 		return false
 	}
 	if e.timers.position == nil {
-		e.timers.position = encodeTimerTime(0)
+		if e.timers.position = encodeTimerTime(0); e.suspension != nil && now > recentTimerAgeMs {
+			recent := encodeTimerTime(now - recentTimerAgeMs)
+			// The two ranges cover every applied timer.
+			e.timers.oldPosition, e.timers.oldEnd, e.timers.position, e.state.firstNewTimerMs = e.timers.position, recent, recent, 0
+		}
 	}
 	if timeMs := e.state.firstNewTimerMs; timeMs != 0 && timeMs <= binary.BigEndian.Uint64(e.timers.position) {
 		e.timers.position = encodeTimerTime(timeMs)
@@ -227,7 +250,10 @@ func (e *Evaluator) FinishSweep(task *Task) {
 	if sweep := task.expiries.sweep; sweep.cleanup != nil {
 		e.finishCleanupStep(sweep)
 	} else if sweep.erasure == nil {
-		e.timers.position, e.timers.foundCount = sweep.nextPosition, sweep.foundCount
+		*sweep.position, e.timers.foundCount = sweep.nextPosition, sweep.foundCount
+		if bytes.Equal(e.timers.oldPosition, e.timers.oldEnd) {
+			e.timers.oldEnd = nil
+		}
 		e.cleanup.hasNewMarker = e.cleanup.hasNewMarker || sweep.hasMarker
 	}
 }

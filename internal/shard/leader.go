@@ -71,6 +71,7 @@ func (s stateMachine) EndLeadership(successorNodeID uint32) {
 	ended := s.leader
 	s.leader = nil
 	s.scratch.sweeps.releaseRecords(&ended.sweeper)
+	s.scratch.sweeps.checkCount -= ended.sweeper.checkCount
 	suspended := ended.endTransactions()
 	ended.failCuts()
 	s.abandonErasures(ended, successorNodeID)

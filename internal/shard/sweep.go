@@ -19,6 +19,9 @@ const (
 	sweepCountPerCommitMs = 192
 	// A backlog of due records ends once no sweep has left one for backlogEndMs.
 	backlogEndMs = 1000
+	// A sweep checks its locked records unless its shard has maxShardCheckCount checks in progress, or its worker maxWorkerCheckCount.
+	// Checks share their budgets with the steps of transactions. The timers of the other records are repeated anyway.
+	maxShardCheckCount, maxWorkerCheckCount = 256, 2048
 )
 
 // sweepWindow keeps the sweeps of a worker's shards from filling the queues that they share with requests. See journal/mass-expiry.md.
@@ -33,6 +36,8 @@ type sweepWindow struct {
 	reservedCount int
 	// minCommitMs is the last commit of a sweep, or the fastest one during a backlog, which lasts until backlogEndTime.
 	minCommitMs, backlogEndTime int64
+	// checkCount is the sum of that of the leaders' sweepers.
+	checkCount int
 }
 
 // observeCommit takes times of Host.GetElapsedMilli.
@@ -68,6 +73,9 @@ type sweeper struct {
 	// hasProposal is set while the entry that the last sweep has proposed at proposalTime is not applied.
 	hasProposal  bool
 	proposalTime int64
+	// checkCount checks of locked records are in progress. At maxShardCheckCount, the next sweep waits for them until checkWaitTime.
+	checkCount    int
+	checkWaitTime int64
 }
 
 // canExpireRecords reports whether a ready leader may log the effects of on_expiry now.
@@ -79,7 +87,7 @@ func (s *Shard) canExpireRecords() bool {
 func (s *Shard) isSweepDue() bool {
 	l := s.leader
 	return l != nil && s.state.MayNeedSweep() && l.sweeper.task == nil && l.appliedCount >= l.sweeper.minAppliedCount &&
-		s.host.GetElapsedMilli() >= l.sweeper.retryTime && s.IsReadyLeader() && s.canExpireRecords() && l.evaluator.IsSweepDue(s.getTime())
+		s.host.GetElapsedMilli() >= l.sweeper.retryTime && !s.awaitsChecks() && s.IsReadyLeader() && s.canExpireRecords() && l.evaluator.IsSweepDue(s.getTime())
 }
 
 // startSweep queues a sweep if one is due, and begins those of the worker for which its window has room. The replica leads.
@@ -136,18 +144,37 @@ func (s *Shard) resumeSweep(task *Task, err error) {
 		s.host.FetchRecords(s, task)
 		return
 	}
-	for _, key := range task.GetLockedKeys() {
-		// The check reveals nothing of the record.
-		check := &onelogv1.Operation{Type: request.Check, Key: key, Condition: onelogv1.Condition_CONDITION_ABSENT}
-		s.StartCall(&Call{
-			Class: request.ClassParticipant, Request: &onelogv1.Request{Operations: []*onelogv1.Operation{check}},
-			Timeout: txn.CallTimeout, OnResponse: func(*onelogv1.Response) {},
-		})
-	}
+	s.checkLockedRecords(task.GetLockedKeys())
 	l.evaluator.FinishSweep(&task.Task)
 	l.sweeper.task, l.sweeper.minAppliedCount = nil, l.sealedCount
 	l.sweeper.hasProposal, l.sweeper.proposalTime = sealedCount < l.sealedCount, s.host.GetElapsedMilli()
 	s.startSweep()
+}
+
+func (s *Shard) awaitsChecks() bool {
+	return s.leader.sweeper.checkCount >= maxShardCheckCount && s.host.GetElapsedMilli() < s.leader.sweeper.checkWaitTime
+}
+
+// checkLockedRecords reads due records, which waits for their locks and then runs their on_expiry.
+func (s *Shard) checkLockedRecords(keys [][]byte) {
+	owner, window := &s.leader.sweeper, &s.scratch.sweeps
+	if len(keys) == 0 || owner.checkCount >= maxShardCheckCount || window.checkCount >= maxWorkerCheckCount {
+		return
+	}
+	owner.checkCount, window.checkCount = owner.checkCount+len(keys), window.checkCount+len(keys)
+	owner.checkWaitTime = s.host.GetElapsedMilli() + sweepReservationMs
+	finishCheck := func(*onelogv1.Response) {
+		owner.checkCount, window.checkCount = owner.checkCount-1, window.checkCount-1
+		s.startSweep()
+	}
+	for _, key := range keys {
+		// The check reveals nothing of the record.
+		check := &onelogv1.Operation{Type: request.Check, Key: key, Condition: onelogv1.Condition_CONDITION_ABSENT}
+		s.StartCall(&Call{
+			Class: request.ClassParticipant, Request: &onelogv1.Request{Operations: []*onelogv1.Operation{check}},
+			Timeout: txn.CallTimeout, OnResponse: finishCheck,
+		})
+	}
 }
 
 // getBlockedExpiryKey returns nil, or on a leader the key of a due record whose on_expiry cannot apply.

@@ -133,3 +133,28 @@ func TestSweepWindow_DoesNotGrowWithTheCommitsThatItsBacklogDelays(t *testing.T)
 	window.observeCommit(70+backlogEndMs, 100+backlogEndMs, true)
 	require.Equal(t, 30*sweepCountPerCommitMs, window.getLimit(new(workerLoad)))
 }
+
+func TestSweeps_BoundTheChecksOfLockedRecords(t *testing.T) {
+	scratch, keys := new(Scratch), slices.Repeat([][]byte{[]byte("{p}/hold")}, maxShardCheckCount)
+	var groups []*testGroup
+	for index := range maxWorkerCheckCount/maxShardCheckCount + 1 {
+		g := startDueShard(t, scratch)
+		g.hosts[1].replica.checkLockedRecords(keys)
+		g.hosts[1].replica.checkLockedRecords(keys)
+		require.Len(t, g.hosts[1].calls, min(maxShardCheckCount, maxWorkerCheckCount-index*maxShardCheckCount))
+		groups = append(groups, g)
+	}
+	for _, g := range groups[:2] {
+		g.hosts[1].replica.Tick()
+		require.True(t, lacksSweep(g), "the next sweep waits for the checks")
+	}
+	groups[0].hosts[1].replica.ResumeCall(&groups[0].hosts[1].calls[0], nil)
+	require.False(t, lacksSweep(groups[0]))
+	groups[1].elapsedMilli += sweepReservationMs
+	groups[1].hosts[1].replica.Tick()
+	require.False(t, lacksSweep(groups[1]), "checks that do not end delay no other expiry")
+	for _, g := range groups {
+		g.hosts[1].replica.Deactivate()
+	}
+	require.Zero(t, scratch.sweeps.checkCount)
+}

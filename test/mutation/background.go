@@ -19,6 +19,21 @@ func init() {
 			tests:        []testName{{"internal/shard", "TestSweeps_OfAWorkerTakeTurnsInItsWindow"}},
 		},
 		{
+			name:         "sweep_checks_behind_stuck_holder",
+			replacements: []replacement{{"internal/kv/timer.go", "if !isStuck {", "if true {"}},
+			tests:        []testName{{"internal/kv", "TestSweep_ChecksNoRecordWhoseExpiryMeetsAStuckHolder"}},
+		},
+		{
+			name:         "sweep_checks_without_bound",
+			replacements: []replacement{{"internal/shard/sweep.go", " || owner.checkCount >= maxShardCheckCount || window.checkCount >= maxWorkerCheckCount", ""}},
+			tests:        []testName{{"internal/shard", "TestSweeps_BoundTheChecksOfLockedRecords"}},
+		},
+		{
+			name:         "suspended_timers_precede_recent_ones",
+			replacements: []replacement{{"internal/kv/timer.go", "e.suspension != nil && now", "false && now"}},
+			tests:        []testName{{"internal/kv", "TestSweep_OfANewTermRunsRecentTimersBeforeItHasPassedTheSuspendedOnes"}},
+		},
+		{
 			name:         "sweep_window_counts_requests",
 			replacements: []replacement{{"internal/shard/sweep.go", "*l.operationCount", "*l.taskCount"}},
 			tests:        []testName{{"internal/shard", "TestSweepWindow_GrowsWithTheOperationsInProgress"}},

@@ -150,7 +150,7 @@ var transactionMutations = []mutation{
 	},
 	{
 		name:         "locked_record_loses_its_timer",
-		replacements: []replacement{{"internal/kv/timer.go", "e.endTimer(timerKey, lockedRetryIntervalMs, now, scratch)", "e.endTimer(timerKey, 0, now, scratch)\nsweep.lockedKeys = nil"}},
+		replacements: []replacement{{"internal/kv/timer.go", "e.endTimer(timerKey, lockedRetryIntervalMs, isStuck, now, scratch)", "e.endTimer(timerKey, 0, isStuck, now, scratch)\nsweep.lockedKeys = nil"}},
 		tests:        []testName{holdCaptureTest},
 	},
 	{
