@@ -48,7 +48,8 @@ func (s *testShard) listPartitionKeys() []string {
 func (s *testShard) runSweep() *sweepRange {
 	s.applyAll()
 	task := s.scanTimers()
-	for !s.resumeSweep(task) {
+	for isDone := false; !isDone; {
+		isDone = s.resumeSweep(task)
 	}
 	s.applyAll()
 	return task.expiries.sweep

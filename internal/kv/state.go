@@ -126,17 +126,18 @@ func (s *State) ApplyEntry(entry []byte) (checksumRequested bool, err error) {
 		if err != nil || len(next.key) <= keyspace.PrefixSize {
 			return false, fmt.Errorf("decode effect with a key of %d bytes: %w", len(next.key), wire.ErrMalformed)
 		}
-		if keyspace.GetKind(next.key).IsUserData() {
+		switch kind := keyspace.GetKind(next.key); {
+		case kind.IsUserData():
 			s.lastVersion = max(s.lastVersion, record.Version)
 			if record.ExpiresAt > s.time.Deadline {
 				s.expiries.addExpiry(record.ExpiresAt)
 			}
-		} else if keyspace.GetKind(next.key) == keyspace.KindTimer && record.Version != 0 {
+		case kind == keyspace.KindTimer && record.Version != 0:
 			err := s.applyTimer(next.key)
 			if err != nil {
 				return false, err
 			}
-		} else if keyspace.GetKind(next.key) == keyspace.KindTimer && isMarker(next.key) {
+		case kind == keyspace.KindTimer && isMarker(next.key):
 			s.advanceErasureEnd(s.time.Deadline)
 		}
 		s.active.Put(next.key, next.record)

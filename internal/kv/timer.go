@@ -195,21 +195,24 @@ func (e *Evaluator) BeginSweep(task *Task, now uint64) {
 }
 
 func (e *Evaluator) newSweep(now uint64) *sweepRange {
-	prefix, position, upper := e.state.timerPrefix, &e.timers.position, getTimerEnd(e.state.timerPrefix)
+	prefix := e.state.timerPrefix
+	newTimerSweep := func(position *[]byte, upper []byte) *sweepRange {
+		return &sweepRange{lower: slices.Concat(prefix, *position), upper: upper, position: position, now: now, limit: e.GetSweepLimit()}
+	}
 	for range sweepKindCount {
 		e.timers.lastKind = (e.timers.lastKind + 1) % sweepKindCount
-		if kind := e.timers.lastKind; kind == sweepOfErasure && e.erasurePosition.partitionKey != nil {
+		switch kind := e.timers.lastKind; {
+		case kind == sweepOfErasure && e.erasurePosition.partitionKey != nil:
 			return e.newErasureSweep(e.host.GetEntrySizeLimit())
-		} else if kind == sweepOfCleanup && e.isCleanupDue() {
+		case kind == sweepOfCleanup && e.isCleanupDue():
 			return e.newCleanupSweep()
-		} else if kind == sweepOfOldTimers && e.timers.isOldTimerDue(now) {
-			position, upper = &e.timers.oldPosition, slices.Concat(prefix, e.timers.oldEnd)
-			break
-		} else if kind == sweepOfTimers && e.isTimerDue(now) {
-			break
+		case kind == sweepOfOldTimers && e.timers.isOldTimerDue(now):
+			return newTimerSweep(&e.timers.oldPosition, slices.Concat(prefix, e.timers.oldEnd))
+		case kind == sweepOfTimers && e.isTimerDue(now):
+			return newTimerSweep(&e.timers.position, getTimerEnd(prefix))
 		}
 	}
-	return &sweepRange{lower: slices.Concat(prefix, *position), upper: upper, position: position, now: now, limit: e.GetSweepLimit()}
+	return newTimerSweep(&e.timers.position, getTimerEnd(prefix))
 }
 
 // GetSweepLimit returns the most records that the next sweep expires. It doubles while sweeps reach it.
