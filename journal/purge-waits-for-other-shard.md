@@ -28,7 +28,14 @@ A shard is purged once its tables are rewritten and no moved file lists it. The 
 **Cost.** A shard that cannot flush gets its unflushed entries copied once per segment, and again when another shard leaves that file. The end of a purge is recorded at the next poll, at most a minute later.
 The file `purge` has one more field, which an earlier release ignores.
 
-**What remains.** A damaged log record that its replica cannot flush is not moved, and keeps the log of all shards until the repair. A snapshot of a shard without runs keeps the old tables of all shards until it ends. `status` reports both.
+## Two further waits
+
+- **A damaged log record that its replica could not flush** was never moved, and kept the log of all shards until the repair. A move now copies each record with its checksum and does not verify it, so the damage moves along, and the two fields that remembered a failed move are gone.
+  A damaged location table becomes one damaged record, because nothing tells where its records are. Dropping a damaged record's bytes too was rejected: they may be the last copy but for one bit.
+  The cost is that a read error that would not have recurred becomes permanent on that replica, which is then repaired.
+- **A snapshot or a checksum of a shard without runs** kept the old tables of all shards until it ended. Both now always detach, as they did for a shard with runs, and so bypass the block cache.
+
+`TestPurge_OfAShardWaitsForNoDamagedShard` and `TestPurge_WaitsForNoSlowSnapshotOrChecksumOfAnotherShard` fail without these. `TestStore_KeepsADamagedEntryDamagedUntilItsFlush` had required that the segment stays, and now requires the moved file.
 
 **Tests.** `TestPurge_WaitsForNoShardThatCannotFlushAndReportsIt` in the simulation, `TestPurge_OfAShardWaitsForNoOther` and two tests of a trim in the log, and `TestPurge_WaitsOnlyForTheDetachedViewsOfItsShard` in the engine.
 `TestPurge_RemovesEveryByteOfEarlierEntriesAndKeepsLaterOnes` had required that a purge waits a minute for an idle shard. It now requires that for half of the timeout.

@@ -32,7 +32,7 @@ func (s *Service) StoreReplica(ctx context.Context, position *nodev1.CutPosition
 	}
 	return runInReadSlot(ctx, s.shardReadSlots, func() error {
 		return store(func(send snapshot.SendFunc) error {
-			return s.writeSnapshot(ctx, shard, captureState, pacedByCommand, send)
+			return s.writeSnapshot(ctx, shard, captureState, send)
 		})
 	})
 }

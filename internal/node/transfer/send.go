@@ -45,9 +45,9 @@ func (s *Service) SendShard(
 	send = limitSendTime(send, ProgressTimeout, abort)
 	if getCaller(ctx).ID != "" {
 		// A node calls only for a feed. Its consumer may take hours, so it holds no slot of a backup or a repair.
-		return runInReadSlot(ctx, s.feedSlots, func() error { return s.writeCapture(ctx, shard, captureState, pacedByCommand, send) })
+		return runInReadSlot(ctx, s.feedSlots, func() error { return s.writeCapture(ctx, shard, captureState, send) })
 	}
-	return runInReadSlot(ctx, s.shardReadSlots, func() error { return s.writeSnapshot(ctx, shard, captureState, pacedByCommand, send) })
+	return runInReadSlot(ctx, s.shardReadSlots, func() error { return s.writeSnapshot(ctx, shard, captureState, send) })
 }
 
 // runInReadSlot runs read in one of slots, or returns snapshot.ErrBusy.
@@ -62,30 +62,20 @@ func runInReadSlot(ctx context.Context, slots *semaphore.Weighted, read func() e
 	return read()
 }
 
-// pacing tells who determines the duration of a stream.
-type pacing int
-
-const (
-	pacedByNode pacing = iota
-	// pacedByCommand has no bound, so the stream must not keep the obsolete tables of other shards.
-	pacedByCommand
-)
-
 // writeSnapshot streams the local replica's state. It lowers the priority of the goroutine.
-func (s *Service) writeSnapshot(ctx context.Context, shard uint32, captureState CaptureFunc, pace pacing, send snapshot.SendFunc) error {
-	return s.RunInSendSlot(ctx, func() error { return s.writeCapture(ctx, shard, captureState, pace, send) })
+func (s *Service) writeSnapshot(ctx context.Context, shard uint32, captureState CaptureFunc, send snapshot.SendFunc) error {
+	return s.RunInSendSlot(ctx, func() error { return s.writeCapture(ctx, shard, captureState, send) })
 }
 
-func (s *Service) writeCapture(ctx context.Context, shard uint32, captureState CaptureFunc, pace pacing, send snapshot.SendFunc) error {
+func (s *Service) writeCapture(ctx context.Context, shard uint32, captureState CaptureFunc, send snapshot.SendFunc) error {
 	source, err := s.captureShard(shard, captureState)
 	if err != nil {
 		return err
 	}
 	defer source.View.Close()
 	priority.LowerPermanently()
-	if pace == pacedByCommand {
-		err = source.View.Detach()
-	}
+	// The receiver sets the pace, so the stream must not keep the obsolete tables of other shards.
+	err = source.View.Detach()
 	if err != nil {
 		return err
 	}
@@ -140,7 +130,7 @@ func (s *Service) SendReplica(ctx context.Context, abort context.CancelCauseFunc
 	if err := s.WaitUntilApplied(ctx, request); err != nil {
 		return err
 	}
-	return s.writeSnapshot(ctx, request.ShardId, s.newRequestedCapture(request), pacedByNode, limitSendTime(send, transferTimeout, abort))
+	return s.writeSnapshot(ctx, request.ShardId, s.newRequestedCapture(request), limitSendTime(send, transferTimeout, abort))
 }
 
 // OfferSnapshot returns once the member to has installed a snapshot from one of target.Sources.

@@ -242,7 +242,7 @@ func TestOpen_IgnoresFramesOfAnotherLogInTornEntry(t *testing.T) {
 	})
 }
 
-func TestStore_KeepsTheSegmentOfADamagedEntryUntilItsFlush(t *testing.T) {
+func TestStore_KeepsADamagedEntryDamagedUntilItsFlush(t *testing.T) {
 	runWithHarness(t, func(t *testing.T, h *harness) {
 		name, offset := h.getTail()
 		h.append(1, 0, 500)
@@ -253,12 +253,13 @@ func TestStore_KeepsTheSegmentOfADamagedEntryUntilItsFlush(t *testing.T) {
 		require.ErrorIs(t, h.readShard(1), ErrChecksum)
 		damagedShards, _ := errors.AsType[DamagedShardsError](h.replay())
 		require.Equal(t, []uint32{1}, slices.Collect(maps.Keys(damagedShards)))
-		require.Zero(t, h.store.GetStats().TruncatedSegmentCount)
+		require.Positive(t, h.store.GetStats().TruncatedSegmentCount)
+		require.Len(t, h.listPaths(movedSuffix), 1)
 
 		h.flush(1, 0)
 		h.writeFlushed(2, 30*14000)
 		synctest.Wait()
-		require.Positive(t, h.store.GetStats().TruncatedSegmentCount)
+		require.Empty(t, h.listPaths(movedSuffix))
 		h.close()
 	})
 }

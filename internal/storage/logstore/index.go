@@ -34,8 +34,6 @@ type segment struct {
 	// movedShards are the shards in the moved file. Without that file it is nil.
 	movedShards []uint32
 	movedSize   int64
-	// hasDamagedMovedFile is set once a trim has failed a checksum.
-	hasDamagedMovedFile bool
 }
 
 // logIndex is the state that the durable frames produce.

@@ -34,10 +34,6 @@ type maintainer struct {
 	// sealedSequence is the last segment that this process has sealed.
 	sealedSequence atomic.Uint64
 
-	// The last move that failed a checksum did so in this segment and shard.
-	damagedSegment *segment
-	damagedShard   uint32
-
 	// control may be ahead of its file, while isControlDirty.
 	control        *controlFile
 	controlHandle  disk.DirectFile

@@ -1,7 +1,6 @@
 package logstore
 
 import (
-	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -26,9 +25,9 @@ func (p *purgeMoves) waitForReplacement() {
 	}
 }
 
-// needsTrim reports whether a purge covers a moved file that has a flushed shard, and can be copied. It requires s.mutex.
+// needsTrim reports whether a purge covers a moved file that has a flushed shard. It requires s.mutex.
 func (s *Store) needsTrim(moved *segment) bool {
-	return moved.sequence <= s.purgeSequence && !moved.hasDamagedMovedFile &&
+	return moved.sequence <= s.purgeSequence &&
 		slices.ContainsFunc(moved.movedShards, func(id uint32) bool { return !s.index.hasUnflushedEntries(id, moved) })
 }
 
@@ -62,14 +61,8 @@ func (m *maintainer) trimMovedFile() error {
 		wakeup.Signal(m.wake) // The next pass deletes the file.
 		return nil
 	}
-	data, damagedShard, err := s.directory.encodeMovedFile(f, sources, moved.salt)
-	if errors.Is(err, ErrChecksum) {
-		s.options.Logger.Warn("cannot copy a damaged log record", "shard", damagedShard, "segment", moved.sequence, "error", err)
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		moved.hasDamagedMovedFile = true
-		return nil
-	} else if err != nil {
+	data, err := s.directory.encodeMovedFile(f, sources, moved.salt)
+	if err != nil {
 		return err
 	}
 	// An error of ReplaceFile would not tell which file is at the path.

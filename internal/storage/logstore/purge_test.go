@@ -3,7 +3,10 @@ package logstore
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -111,18 +114,63 @@ func (h *harness) listEntryPatterns(id uint32) (patterns [][]byte) {
 	return patterns
 }
 
-// purgeBesideUnflushedShards leaves the entries of each of the shards 1 to 3 in one moved file.
-func (h *harness) purgeBesideUnflushedShards() (sequence uint64) {
+// rollOverUnflushedShards leaves the entries of each of the shards 1 to 3 in the segment that it returns.
+func (h *harness) rollOverUnflushedShards() (sequence uint64) {
 	for id := range uint32(4) {
 		h.append(id, 0, 200, 300)
 	}
 	h.flush(0, 0)
 	sequence, err := h.store.RollOver(context.Background())
 	require.NoError(h.t, err)
+	return sequence
+}
+
+// purgeBesideUnflushedShards leaves the entries of each of the shards 1 to 3 in one moved file.
+func (h *harness) purgeBesideUnflushedShards() (sequence uint64) {
+	sequence = h.rollOverUnflushedShards()
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 	require.NoError(h.t, h.store.Purge(ctx, sequence))
 	return sequence
+}
+
+func TestPurge_OfAShardWaitsForNoDamagedShard(t *testing.T) {
+	for _, suffix := range []string{segmentSuffix, movedSuffix} {
+		for _, isInTable := range []bool{false, true} {
+			runWithHarness(t, func(t *testing.T, h *harness) {
+				const damagedShard = 3
+				var sequence uint64
+				if suffix == movedSuffix {
+					sequence = h.purgeBesideUnflushedShards()
+				} else {
+					sequence = h.rollOverUnflushedShards()
+				}
+				synctest.Wait()
+				sources, err := h.store.planRead(damagedShard, 1, 2)
+				require.NoError(t, err)
+				require.Equal(t, suffix, sources[0].file.suffix)
+				path, offset := h.store.directory.getPath(sources[0].file.sequence, suffix), int(sources[0].table.offset)
+				if !isInTable {
+					data, err := disk.ReadBytes(h.disk.Clone().Mount(), path)
+					require.NoError(t, err)
+					offset = bytes.Index(data, h.listEntryPatterns(damagedShard)[0])
+				}
+				require.NoError(t, h.disk.FlipBit(path, 8*int64(offset)))
+
+				h.flush(1, 0)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+				defer cancel()
+				require.NoError(t, h.store.Purge(ctx, sequence))
+				require.NoError(t, h.store.CheckPurged(1, sequence))
+				require.Zero(t, h.countStoredEntries(h.listEntryPatterns(1)))
+				require.NoError(t, h.readShard(2))
+				require.ErrorIs(t, h.readShard(damagedShard), ErrChecksum)
+				damagedShards, _ := errors.AsType[DamagedShardsError](h.replay())
+				require.Equal(t, []uint32{damagedShard}, slices.Collect(maps.Keys(damagedShards)))
+				h.close()
+			})
+		}
+	}
 }
 
 func TestPurge_OfAShardWaitsForNoOther(t *testing.T) {

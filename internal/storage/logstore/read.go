@@ -92,19 +92,26 @@ func (d directory) readBodies(source extentSource, low, high uint64, maxBytes in
 		for ; count < len(locations) && (count == 0 || maxBytes > 0); count++ {
 			maxBytes -= int64(locations[count].size)
 		}
-		prefetchBodies(file, locations[:count])
-		var data []byte
-		for start, end := range groupReads(locations[:count]) {
-			offset := int64(locations[start].offset)
-			if data, err = readRange(file, offset, locations[end-1].getEnd()-offset, data); err != nil {
-				return err
-			}
-			if err := visitBodies(locations, start, end, high, data, offset, visit); err != nil {
-				return err
-			}
-		}
-		return nil
+		return readGroups(file, locations[:count], func(start, end int, data []byte, offset int64) error {
+			return visitBodies(locations, start, end, high, data, offset, visit)
+		})
 	})
+}
+
+// readGroups visits each run locations[start:end] that shares one read. data starts at offset, and is not verified.
+func readGroups(file vfs.File, locations []location, visit func(start, end int, data []byte, offset int64) error) (err error) {
+	prefetchBodies(file, locations)
+	var data []byte
+	for start, end := range groupReads(locations) {
+		offset := int64(locations[start].offset)
+		if data, err = readRange(file, offset, locations[end-1].getEnd()-offset, data); err != nil {
+			return err
+		}
+		if err := visit(start, end, data, offset); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // prefetchBodies starts all the reads at once. A shard's records are too far

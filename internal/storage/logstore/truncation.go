@@ -6,6 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/wakeup"
 )
@@ -167,13 +169,8 @@ func (m *maintainer) moveEntries() error {
 	if pinned == nil {
 		return nil
 	}
-	data, damagedShard, err := s.directory.encodeMovedFile(f, sources, pinned.salt)
-	if errors.Is(err, ErrChecksum) {
-		// The segment stays pinned until the shard's flush, which does not read the log.
-		s.options.Logger.Warn("cannot move a damaged log record", "shard", damagedShard, "segment", pinned.sequence, "error", err)
-		m.damagedSegment, m.damagedShard = pinned, damagedShard
-		return nil
-	} else if err != nil {
+	data, err := s.directory.encodeMovedFile(f, sources, pinned.salt)
+	if err != nil {
 		return err
 	}
 	if err := disk.ReplaceFile(s.directory.fs, s.directory.getPath(pinned.sequence, movedSuffix), data); err != nil {
@@ -187,23 +184,42 @@ func (m *maintainer) moveEntries() error {
 	return nil
 }
 
-// encodeMovedFile reads the extents of f from sources, and completes f. With an error it returns the shard of the failed read.
-func (d directory) encodeMovedFile(f *footer, sources []extentSource, salt uint64) (data []byte, failedShard uint32, _ error) {
+// encodeMovedFile reads the extents of f from sources, and completes f.
+func (d directory) encodeMovedFile(f *footer, sources []extentSource, salt uint64) (data []byte, _ error) {
 	for i, source := range sources {
-		e := &f.extents[i]
-		err := d.readBodies(source, source.firstIndex, source.lastIndex, maxSegmentSize+maxRecordSize, func(l location, _ uint64, body []byte) error {
-			l.offset = uint32(len(data))
-			data, e.locations = append(data, body...), append(e.locations, l)
-			return nil
+		err := d.useFile(d.getPath(source.file.sequence, source.file.suffix), func(file vfs.File) (err error) {
+			data, f.extents[i].locations, err = appendRecords(data, file, source)
+			return err
 		})
 		if err != nil {
-			return nil, e.shard, fmt.Errorf("move entries of shard %d: %w", e.shard, err)
+			return nil, fmt.Errorf("move entries of shard %d: %w", f.extents[i].shard, err)
 		}
 	}
 	f.dataSize = int64(len(data))
 	data = append(data, encodeFooter(f, salt)...)
 	f.setTableOffsets(f.dataSize)
-	return data, 0, nil
+	return data, nil
+}
+
+// appendRecords copies the records of source with their checksums, and returns their locations in moved. So a damaged
+// record stays damaged, and keeps no other shard's entries on the disk. A damaged location table becomes one such record.
+func appendRecords(moved []byte, file vfs.File, source extentSource) (_ []byte, movedLocations []location, _ error) {
+	locations, err := source.loadLocations(file, source.firstIndex, source.lastIndex)
+	if errors.Is(err, ErrChecksum) {
+		damaged := span{offset: uint32(len(moved)), size: 1, checksum: ^disk.UpdateChecksum(0, []byte{0})}
+		return append(moved, 0), []location{{damaged, source.firstIndex}}, nil
+	} else if err != nil {
+		return nil, nil, err
+	}
+	err = readGroups(file, locations, func(start, end int, data []byte, offset int64) error {
+		for _, l := range locations[start:end] {
+			body := data[int64(l.offset)-offset:][:l.size]
+			l.offset = uint32(len(moved))
+			moved, movedLocations = append(moved, body...), append(movedLocations, l)
+		}
+		return nil
+	})
+	return moved, movedLocations, err
 }
 
 // setMovedFile indexes the moved file of a segment, which has f and size bytes. It requires s.mutex.
@@ -266,9 +282,6 @@ func (m *maintainer) planMove() (pinned *segment, f *footer, sources []extentSou
 	defer s.mutex.Unlock()
 	// After a rollover, dropSegments has to make room first.
 	if pinned = s.findSegmentToMove(); pinned == nil || !m.canDrop(pinned) || m.lastSpareSequence != s.index.getActiveSegment().sequence+spareSegmentCount {
-		return nil, nil, nil
-	}
-	if pinned == m.damagedSegment && s.index.hasUnflushedEntries(m.damagedShard, pinned) {
 		return nil, nil, nil
 	}
 	// A moved file lacks a shard only if its flushed index is lower than before a restart.
