@@ -25,6 +25,9 @@ supersedes: [expiry-bucket-delays-reclaim.md]
 **Cost.** A flush of a shard with runs of values hashes every data key and tests it against up to 60 filters, where it tested 64 keys. A read of the expiry times delays that shard's flush.
 Runs without hidden values are no longer copied.
 
-**What remains.** With enough free space, values that were hidden before a restart keep their space until their TTL ends. Deleted records under main keys are still estimated from a sample, and measured by the scrub.
+**A restart forgot the counts,** so with enough free space those values stayed until their TTL ended. From format version 6 each flush stores the counts in the state key, at a few bytes per run with hidden values, which reverses the verdict above.
+A side file would have needed no format change, but writes of its own, and a crash would lose its last counts. `TestValues_ThatAreDeletedBeforeAndAfterARestartAreFreed` had 1,331,524 bytes of tables instead of under 720,896.
+
+**What remains.** What is hidden during the copy of a run is stored only at the shard's next flush. Deleted records under main keys are still estimated from a sample, and measured by the scrub.
 
 **Tests.** `TestValues_ThatAreDeletedAmongManySmallRecordsAreFreed`, `TestExpiry_OnAFullDiskDoesNotWaitForTheEndOfABucket` and `TestScan_OfOneStepFreesAllAdjacentDeadKeys`.

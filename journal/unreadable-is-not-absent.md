@@ -30,7 +30,9 @@ The property test found that in its first seed. Both now use one filter.
 
 **Cost.** Each run has one more entry, which compresses to a few bytes. In a shard that an earlier release has salvaged, every absent key of a lost range fails until the repair.
 
-**What remains.** If a run's index or footer is damaged and the node restarts, nothing tells which keys it had. The shard's new idempotency keys then fail until a repair or the run's expiry.
+**A damaged index or footer of a run** also hid its filter after a restart, so all new idempotency keys of the shard failed until a repair. The summary and the filter of such a run now have a table of their own:
+one readable table of the two shows that a key is new. That costs one more file and sync per flush of a shard with idempotency records, and per merge. The previous release reads such runs, and those that it wrote stay as they are until they are merged or expire.
+Doing the same for runs of values failed a test of their written bytes, by 1.6%, and no lookup of an absent key reads those. `TestDamagedRun_WithAnyUnreadableTableRefusesNoNewKeyAfterARestart` had 1,000 failed lookups of 1,000.
 
 **Tests.** `TestDamage_LeavesEachKeyRightOrFailing` applies random histories to three replicas with both kinds of runs, repairs, restarts, salvages and the layout of over 256 shards. Each lookup, walk and merge must be
 right or fail. Without the fix, 3 of 40 seeds failed. The tests of `run_damage_test.go` bound what fails.

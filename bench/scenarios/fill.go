@@ -57,9 +57,7 @@ func newTableFill(shardCount uint32, accountCount, size uint64) *tableFill {
 }
 
 func (f *tableFill) fillNode(ctx context.Context, dataDirectory string) error {
-	tables, err := engine.Open(engine.Options{
-		FS: disk.NewOS(), Directory: filepath.Join(dataDirectory, datadir.TablesName), AllowsSalts: func() bool { return true },
-	})
+	tables, err := engine.Open(engine.Options{FS: disk.NewOS(), Directory: filepath.Join(dataDirectory, datadir.TablesName)})
 	if err != nil {
 		return err
 	}

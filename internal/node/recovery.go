@@ -146,7 +146,7 @@ func (n *Node) createStore(ctx context.Context, identity *nodev1.Identity, reque
 	}
 	engineOptions := n.config.buildEngineOptions(n.directory)
 	engineOptions.Create = true
-	engineOptions.AllowsSalts = func() bool { return format.GetVersion(request.Topology) >= engine.SaltFormatVersion }
+	engineOptions.GetFormatVersion = func() uint32 { return format.GetVersion(request.Topology) }
 	tables, err := engine.Open(engineOptions)
 	if err != nil {
 		return err

@@ -195,7 +195,7 @@ func (s *store) openFiles() (err error) {
 	s.config.Marker.StartBoot(s.log)
 	engineOptions.Congestion, engineOptions.OnFailure, engineOptions.OnCorruption = &s.congestion, s.fail, s.reportDamage
 	engineOptions.OnDamageChange = s.handleDamageChange
-	engineOptions.AllowsSalts = func() bool { return format.GetVersion(s.node.LoadTopology()) >= engine.SaltFormatVersion }
+	engineOptions.GetFormatVersion = func() uint32 { return format.GetVersion(s.node.LoadTopology()) }
 	for shard := range s.shardCount + 1 {
 		engineOptions.Spans = append(engineOptions.Spans, keyspace.GetSpan(shard, s.shardCount))
 	}

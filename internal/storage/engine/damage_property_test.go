@@ -87,7 +87,7 @@ func (p *damageProperty) addReplica(sharesFirstTable bool) {
 		// This is the layout of a node with more than 256 shards, in which compactions copy the runs.
 		tuning.MaxCreatedTableCount = 1
 	}
-	r.options = engine.Options{Directory: "/tables", Create: true, Tuning: tuning, Spans: propertySpans, AllowsSalts: func() bool { return true }}
+	r.options = engine.Options{Directory: "/tables", Create: true, Tuning: tuning, Spans: propertySpans}
 	p.restartReplica(r)
 	p.t.Cleanup(func() { require.NoError(p.t, r.tables.Close()) })
 	require.NoError(p.t, r.tables.CreateShards(p.t.Context(), []engine.EmptyShard{{Span: propertySpans[0], State: p.getState()}, {Span: propertySpans[1], State: p.getState()}}))

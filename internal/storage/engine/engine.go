@@ -22,6 +22,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 )
@@ -44,8 +45,8 @@ type Options struct {
 	CacheSize int64
 	// RunFilterBudget bounds the memory of the filters of the runs. 0 selects CacheSize.
 	RunFilterBudget int64
-	// AllowsSalts, if not nil, reports whether the cluster's format version has reached SaltFormatVersion. It must not block.
-	AllowsSalts func() bool
+	// GetFormatVersion returns the format version that the engine may write, and must not block. Nil selects format.CurrentVersion.
+	GetFormatVersion func() uint32
 	// MaxOpenTableCount, unless 0, lowers the number of descriptors for the reads of lookups, views and compactions.
 	MaxOpenTableCount int
 	// MemtableBudget is the node's total memtable size. The levels are sized by
@@ -157,7 +158,10 @@ func newEngine(options Options) *Engine {
 	options.RunFilterBudget = cmp.Or(options.RunFilterBudget, options.CacheSize)
 	options.MaxOpenTableCount = min(cmp.Or(options.MaxOpenTableCount, maxOpenTableCount), maxOpenTableCount)
 	options.MemtableBudget = min(cmp.Or(options.MemtableBudget, maxFlushRoundSize), maxFlushRoundSize)
-	salted := &saltedFS{FS: options.FS, allowsSalts: options.AllowsSalts, salts: map[string]uint64{}}
+	if options.GetFormatVersion == nil {
+		options.GetFormatVersion = func() uint32 { return format.CurrentVersion }
+	}
+	salted := &saltedFS{FS: options.FS, getFormatVersion: options.GetFormatVersion, salts: map[string]uint64{}}
 	options.FS = salted
 	e := &Engine{
 		options:        options,

@@ -168,7 +168,7 @@ func (e *Engine) writeMemtable(staged *StagedFlush, shardTime *shardtime.Time) e
 	usesOperands := shard.chooseOperands(discardableCount)
 	stored := storedState{
 		applied: request.State, histogram: staged.histogram, lostRanges: e.getLostRanges(request.Span.Shard),
-		lacksMainResults: e.getRunSet(shard).lacksMainResults,
+		lacksMainResults: e.getRunSet(shard).lacksMainResults, hiddenSizes: e.listHiddenSizes(shard, staged.hiddenValues),
 	}
 	if err := writer.addState(request.Span, stored); err != nil {
 		return err

@@ -13,7 +13,7 @@ import (
 func FuzzDecodeState(f *testing.F) {
 	histogram := newExpiryHistogram()
 	histogram.deadlines.addRecord(100, 5000, 1)
-	seed, err := encodeState(storedState{7, histogram, shardModel{index: 3, shardTime: 1}.getState(), []keyRange{{testSpans[0].Start, testSpans[0].End}}, true})
+	seed, err := encodeState(storedState{7, histogram, shardModel{index: 3, shardTime: 1}.getState(), []keyRange{{testSpans[0].Start, testSpans[0].End}}, true, []hiddenSize{{1, 2}}})
 	require.NoError(f, err)
 	f.Add(seed)
 	f.Add(seed[:3])

@@ -54,7 +54,7 @@ func makeOptions(device *simdisk.Disk, log *callbackLog) Options {
 	}
 	return Options{
 		FS: device.Mount(), Directory: testDirectory, Create: true, CacheSize: 1 << 20, MemtableBudget: 256,
-		Spans: testSpans, Tuning: getTestTuning(), AllowsSalts: allowSalts, OnCorruption: record(&log.corruptions), OnFailure: record(&log.failures),
+		Spans: testSpans, Tuning: getTestTuning(), OnCorruption: record(&log.corruptions), OnFailure: record(&log.failures),
 	}
 }
 
@@ -74,8 +74,6 @@ func makeResultKey(span keyspace.Span, number int) []byte {
 	slot := [][]byte{span.Start, span.End}[number%2][:keyspace.PrefixSize-1]
 	return fmt.Appendf(append(bytes.Clone(slot), byte(keyspace.KindIdempotency)), "result%05d", number)
 }
-
-func allowSalts() bool { return true }
 
 func makeRecord(version, expiresAt uint64, size int) []byte {
 	value := make([]byte, size)

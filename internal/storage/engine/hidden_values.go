@@ -2,21 +2,25 @@ package engine
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/shardtime"
 	"github.com/dorellpay/onelog/internal/storage/memtable"
+	"github.com/dorellpay/onelog/internal/wire"
 )
 
-// A value in a run is hidden once its stub has been overwritten or deleted. Each run counts its own hidden bytes, as flushes hide them.
-// A restart or a sample makes that count inexact, and while space is short such a run is measured by reading it.
+// A value in a run is hidden once its stub has been overwritten or deleted. Each run counts its own hidden bytes, as flushes hide them,
+// and each flush stores the counts in the state key. A restart or a sample makes a count inexact, and while space is short such a run is measured by reading it.
 
 const (
 	// A run is rewritten once 1/hiddenValueDivisor of its bytes is hidden, or 1/shortHiddenValueDivisor while space is short.
 	hiddenValueDivisor, shortHiddenValueDivisor = 3, 100
 	// maxValueSampleCount is about the most stubs that a flush looks up, unless space is short.
 	maxValueSampleCount = 256
+	// hiddenSizeFormatVersion is the first format version of a cluster in which a state key may have a hiddenSize.
+	hiddenSizeFormatVersion = 6
 )
 
 // hiddenValues is what one flush hides in the runs of values.
@@ -68,6 +72,47 @@ func (h hiddenValues) addToRuns() {
 			member.hasExactHiddenBytes.Store(false)
 		}
 	}
+}
+
+// hiddenSize is the stored run.hiddenBytes of one run.
+type hiddenSize struct{ runID, size uint64 }
+
+// hiddenSizeTag precedes each hiddenSize in a state key, and starts no protobuf message.
+const hiddenSizeTag = 2
+
+// listHiddenSizes returns the counts of a locked shard after a flush that hides added.
+func (e *Engine) listHiddenSizes(owner *shard, added hiddenValues) (sizes []hiddenSize) {
+	for _, member := range e.getRunSet(owner).values {
+		if size := member.hiddenBytes.Load() + added.sizes[member]; size > 0 && e.options.GetFormatVersion() >= hiddenSizeFormatVersion {
+			sizes = append(sizes, hiddenSize{member.getID(), size})
+		}
+	}
+	return sizes
+}
+
+// restoreHiddenSizes requires the shard's lock.
+func (e *Engine) restoreHiddenSizes(owner *shard, sizes []hiddenSize) {
+	for _, member := range e.getRunSet(owner).values {
+		if index := slices.IndexFunc(sizes, func(stored hiddenSize) bool { return stored.runID == member.getID() }); index >= 0 {
+			member.hiddenBytes.CompareAndSwap(0, sizes[index].size)
+		}
+	}
+}
+
+func appendHiddenSizes(buffer []byte, sizes []hiddenSize) []byte {
+	for _, hidden := range sizes {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(append(buffer, hiddenSizeTag), hidden.runID), hidden.size)
+	}
+	return buffer
+}
+
+func cutHiddenSizes(data []byte) (sizes []hiddenSize, rest []byte, err error) {
+	for len(data) > 0 && data[0] == hiddenSizeTag && err == nil {
+		decoder := wire.NewDecoder(data[1:])
+		sizes = append(sizes, hiddenSize{decoder.ReadUvarint(), decoder.ReadUvarint()})
+		data, err = decoder.ReadRaw(decoder.Len()), decoder.Err()
+	}
+	return sizes, data, err
 }
 
 // reclaimHiddenValues rewrites each run of values of which enough lacks a stub. It requires e.runLock.

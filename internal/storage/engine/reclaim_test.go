@@ -54,6 +54,25 @@ func TestValues_ThatAreDeletedAmongManySmallRecordsAreFreed(t *testing.T) {
 	}
 }
 
+// Neither deletion reaches a third of the run.
+func TestValues_ThatAreDeletedBeforeAndAfterARestartAreFreed(t *testing.T) {
+	const valueSize = 64 << 10
+	testWithRuns(t, nil, func(t *testing.T, f *runFixture) {
+		records := map[string]string{}
+		for number := range 20 {
+			records[string(makeKey(f.span, number))] = string(makeRecord(uint64(1+number), 1<<40, valueSize))
+		}
+		f.flushRecords(records, 1)
+		for _, first := range []int{0, 5} {
+			f.restartEngine()
+			f.flushRecords(makeDeletions(makeRecords(f.span, first, 5, 0)), 1)
+			require.NoError(t, f.engine.purgeMainKeys(t.Context(), f.engine.findShard(f.span.StateKey)))
+		}
+		require.Less(t, f.getSettledTableBytes(), uint64(11*valueSize))
+		f.requireModel()
+	})
+}
+
 func TestScan_OfOneStepFreesAllAdjacentDeadKeys(t *testing.T) {
 	configure := func(options *Options) { options.Tuning.ExpiredPercent = neverExpiredPercent }
 	testWithRuns(t, configure, func(t *testing.T, f *runFixture) {

@@ -53,6 +53,7 @@ const (
 	runPrefixSize = runIDOffset + 8
 
 	// A run ends with entries that sort above every engine key: padding that ends the block of its last record, its summary, and the parts of its filter.
+	// In a run of idempotency records the padding also ends its table, so no lookup opens the next.
 	trailerPrefix = "\xff\xff\xff"
 	summaryKey    = trailerPrefix + "\x00"
 	filterPrefix  = trailerPrefix + "\x01"
@@ -72,6 +73,8 @@ func isRunKey(key []byte) bool {
 func (e *Engine) newRun(span keyspace.Span, kind keyspace.Kind) *run {
 	return &run{prefix: binary.BigEndian.AppendUint64(append(getRunsStart(span), byte(kind)), e.lastRunID.Add(1))}
 }
+
+func (r *run) getID() uint64 { return binary.BigEndian.Uint64(r.prefix[runIDOffset:]) }
 
 func (r *run) getKind() keyspace.Kind { return getRunKind(r.prefix) }
 
@@ -184,8 +187,9 @@ func (e *Engine) discoverRuns() error {
 	for _, tables := range groups {
 		prefix := bytes.Clone(getRunPrefix(tables[0]))
 		slot := binary.BigEndian.Uint16(prefix)
-		bySlot[slot] = append(bySlot[slot], &run{prefix: prefix})
-		e.lastRunID.Store(max(e.lastRunID.Load(), binary.BigEndian.Uint64(prefix[runIDOffset:])))
+		member := &run{prefix: prefix}
+		bySlot[slot] = append(bySlot[slot], member)
+		e.lastRunID.Store(max(e.lastRunID.Load(), member.getID()))
 	}
 	sets := runSets{}
 	for slot, runs := range bySlot {

@@ -31,6 +31,17 @@ func (f *runFixture) flipBitInFooter(path string) {
 	require.NoError(f.t, f.device.FlipBit(path, 8*int64(len(data)-tableFooterSize/2)))
 }
 
+// listRunTables returns the paths of the tables of all runs, in key order.
+func (f *runFixture) listRunTables() (paths []string) {
+	levels, err := f.engine.db.SSTables()
+	require.NoError(f.t, err)
+	_, runs := groupRunTables(levels)
+	for _, table := range slices.Concat(runs...) {
+		paths = append(paths, f.engine.getStoredPath(getFileName(table)))
+	}
+	return paths
+}
+
 // countFailedLookups requires that every other lookup of keys is right.
 func (f *runFixture) countFailedLookups(keys ...string) (count int) {
 	for _, key := range keys {
@@ -79,6 +90,21 @@ func TestDamagedRun_RefusesNoNewKeyAfterARestartAndExpires(t *testing.T) {
 	}
 }
 
+func TestDamagedRun_WithAnyUnreadableTableRefusesNoNewKeyAfterARestart(t *testing.T) {
+	for index, tableCount := 0, 1; index < tableCount; index++ {
+		testWithRuns(t, disableMerges, func(t *testing.T, f *runFixture) {
+			f.flushRecords(f.makeResults(0, 4, 10_000), 1)
+			paths := f.listRunTables()
+			tableCount = len(paths)
+			f.flipBitInFooter(paths[index])
+			f.restartEngine()
+			require.Zero(t, f.countFailedLookups(f.listNewResultKeys(8)...))
+			f.countFailedLookups(slices.Collect(maps.Keys(f.model.records))...)
+			require.NotEmpty(t, f.engine.GetDamage())
+		})
+	}
+}
+
 func TestDamagedRun_WithoutAReadableSummaryLastsAsLongAsAnyRecordOfItsKind(t *testing.T) {
 	for _, kind := range []keyspace.Kind{keyspace.KindData, keyspace.KindIdempotency} {
 		testWithRuns(t, disableMerges, func(t *testing.T, f *runFixture) {
@@ -87,7 +113,10 @@ func TestDamagedRun_WithoutAReadableSummaryLastsAsLongAsAnyRecordOfItsKind(t *te
 				makeRecords, key = f.makeLargeValues, makeKey(f.span, 1)
 			}
 			f.flushRecords(makeRecords(0, 20, 10_000), 1)
-			f.flipBitInFooter(f.flipBitInRecord(key))
+			f.flipBitInRecord(key)
+			for _, path := range f.listRunTables() {
+				f.flipBitInFooter(path)
+			}
 			f.flushRecords(makeRecords(1000, 20, 5000), 1)
 			f.restartEngine()
 			f.flushRecords(nil, 9997)

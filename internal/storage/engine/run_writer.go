@@ -109,7 +109,12 @@ func (w *runWriter) finishRun(startTime uint64) ([]*run, error) {
 	summary.size, summary.startTime, summary.filterSize = w.expiries.size, startTime, filter.size
 	summary.earlyExpiry, summary.medianExpiry = w.expiries.getQuantile(16), w.expiries.getQuantile(2)
 	// The summary and the filter confine the damage of a block of records, so they must not share one. The zeros compress to a few bytes.
-	if err := w.tables.addEntry(w.run.makeKey(trailerPrefix), make([]byte, w.tables.engine.tuning.BlockSize)); err != nil {
+	err = w.tables.addEntry(w.run.makeKey(trailerPrefix), make([]byte, w.tables.engine.tuning.BlockSize))
+	if err == nil && w.run.getKind() == keyspace.KindIdempotency {
+		// Either the filter or the records show that a key is new, so they must not share an index or a footer either.
+		err = w.tables.finishTable()
+	}
+	if err != nil {
 		return nil, err
 	}
 	if err := w.tables.addEntry(w.run.makeKey(summaryKey), summary.encodeFields()); err != nil {

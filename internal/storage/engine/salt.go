@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// SaltFormatVersion is the first format version of a cluster in which a table may have a salt.
-	SaltFormatVersion = 6
+	// saltFormatVersion is the first format version of a cluster in which a table may have a salt.
+	saltFormatVersion = 6
 	saltSize          = 8
 )
 
@@ -36,9 +36,8 @@ const (
 //   - salts has each salted file in the engine's directory and in stagingDirectory, from loadSalts on.
 type saltedFS struct {
 	disk.FS
-	// allowsSalts is Options.AllowsSalts.
-	allowsSalts func() bool
-	mutex       sync.Mutex
+	getFormatVersion func() uint32
+	mutex            sync.Mutex
 	// salts is indexed by the path without the salt.
 	salts map[string]uint64
 }
@@ -124,7 +123,7 @@ func (fs *saltedFS) setSalt(path string, salt uint64) {
 func (fs *saltedFS) getStoredPath(path string) string { return joinSalt(path, fs.getSalt(path)) }
 
 func (fs *saltedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	if !isSaltedKind(path) || fs.allowsSalts == nil || !fs.allowsSalts() {
+	if !isSaltedKind(path) || fs.getFormatVersion() < saltFormatVersion {
 		return fs.FS.Create(path, category)
 	}
 	salt := max(rand.Uint64(), 1)

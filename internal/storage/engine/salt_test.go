@@ -16,6 +16,13 @@ import (
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 )
 
+func selectFormatVersion(allowsSalts bool) func() uint32 {
+	if allowsSalts {
+		return func() uint32 { return saltFormatVersion }
+	}
+	return func() uint32 { return saltFormatVersion - 1 }
+}
+
 func readStoredFile(t *testing.T, device *simdisk.Disk, path string) []byte {
 	content, err := disk.ReadBytes(device.Mount(), path)
 	require.NoError(t, err)
@@ -62,7 +69,7 @@ func TestLostWrite_OverAFreedTableIsDetected(t *testing.T) {
 						}
 						options := makeOptions(device, &callbackLog{})
 						options.Tuning.OmitsRuns, options.Tuning.MinValueRunSize = false, 1
-						options.AllowsSalts = func() bool { return allowsSalts }
+						options.GetFormatVersion = selectFormatVersion(allowsSalts)
 						engine, err := Open(options)
 						require.NoError(t, err)
 						require.NoError(t, errors.Join(test.writeModel(engine, model), engine.Close()))
@@ -134,7 +141,7 @@ func TestSalts_BeginWithTheFormatVersionAndEndWithTheirFiles(t *testing.T) {
 		device, models := simdisk.New(1), make([]shardModel, 2)
 		for index, allowsSalts := range []bool{false, true} {
 			options := makeOptions(device, &callbackLog{})
-			options.AllowsSalts = func() bool { return allowsSalts }
+			options.GetFormatVersion = selectFormatVersion(allowsSalts)
 			engine, err := Open(options)
 			require.NoError(t, err)
 			models[index] = shardModel{index: 1, records: makeRecords(testSpans[index], 0, 50, 0)}

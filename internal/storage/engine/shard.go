@@ -101,6 +101,7 @@ func (e *Engine) LoadState(span keyspace.Span) (*nodev1.AppliedState, error) {
 	if stored.lacksMainResults {
 		e.markLackOfMainResults(shard)
 	}
+	e.restoreHiddenSizes(shard, stored.hiddenSizes)
 	e.setExpiryState(shard, stored.histogram, stored.applied)
 	e.setPosition(span.Shard, stored.applied)
 	return stored.applied, nil
@@ -208,6 +209,8 @@ type storedState struct {
 	lostRanges []keyRange
 	// lacksMainResults is that of runSet. It exists from format version 5.
 	lacksMainResults bool
+	// hiddenSizes exists from format version 6.
+	hiddenSizes []hiddenSize
 }
 
 // lacksMainResultsTag precedes any lost ranges. Like their tag, it starts no protobuf message.
@@ -219,16 +222,17 @@ func encodeState(state storedState) ([]byte, error) {
 	if state.lacksMainResults {
 		value = append(value, lacksMainResultsTag)
 	}
-	return append(appendLostRanges(value, state.lostRanges), message...), err
+	return append(appendLostRanges(appendHiddenSizes(value, state.hiddenSizes), state.lostRanges), message...), err
 }
 
 func decodeState(value []byte) (storedState, error) {
 	decoder := wire.NewDecoder(value)
 	state := storedState{shard: uint32(decoder.ReadUvarint()), histogram: decodeExpiryHistogram(&decoder), applied: &nodev1.AppliedState{}}
 	rest, lacksMainResults := bytes.CutPrefix(decoder.ReadRaw(decoder.Len()), []byte{lacksMainResultsTag})
+	hiddenSizes, rest, hiddenError := cutHiddenSizes(rest)
 	lostRanges, message, err := cutLostRanges(rest)
-	state.lostRanges, state.lacksMainResults = lostRanges, lacksMainResults
-	if err := errors.Join(err, state.applied.UnmarshalVT(message), decoder.Err()); err != nil {
+	state.lostRanges, state.lacksMainResults, state.hiddenSizes = lostRanges, lacksMainResults, hiddenSizes
+	if err := errors.Join(hiddenError, err, state.applied.UnmarshalVT(message), decoder.Err()); err != nil {
 		return storedState{}, fmt.Errorf("%w: decode state: %w", disk.ErrCorrupt, err)
 	}
 	state.histogram.splitBuckets(state.applied.RetentionLagMs)

@@ -149,10 +149,12 @@ func newComparer() *pebble.Comparer {
 	return &comparer
 }
 
-// findTableEnd ends each compaction output with the main keys of its shard, or with its run, so
+// findTableEnd ends each compaction output with the main keys of its shard, or with the records or the trailer of its run, so
 // that the compaction, rewrite or removal of one of them does not involve its neighbors. It also ends one at the position of a rewrite.
 func (e *Engine) findTableEnd(key []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
-	if isRunKey(key) {
+	if isRunKey(key) && getRunKind(key) == keyspace.KindIdempotency && string(key[runPrefixSize:]) < summaryKey {
+		end = append(bytes.Clone(key[:runPrefixSize]), summaryKey...)
+	} else if isRunKey(key) {
 		end = getRunEnd(key)
 	} else if shards, index := e.searchShards(key); index < len(shards) {
 		switch chunk := shards[index].lastChunk.Load(); {
