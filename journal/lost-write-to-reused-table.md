@@ -82,4 +82,4 @@ tests that search the files for an erased value, or for one to damage, call `Rem
 
 **Tests.** `TestLostWrite_ToATableNeverRestoresAnEarlierOne` loses every range of sectors. `TestRemove_KeepsTheContentOfAnOperatorsHardLink` and the case `lost_write` of
 `TestPositions_DescribeOnlyCompleteTablesOfTheirReplica` cover the other two. The simulation has the fault "lost write", and `TestLostWrites_OfOneDiskChangeNoAnswer` applies it to each kind of file.
-`TestLostWrite_OverAFreedTableIsDetected` writes each range of sectors of another store's table over a table of each origin. The MANIFEST and the spool have a test each.
+`TestLostWrite_OverAFreedTableIsDetected` writes each range of sectors of another store's table over a table of each origin. The MANIFEST and the spool have a test each. `TestLostWrite_OverAFreedTableChangesNoAnswer` does so to a balance in the simulation.

@@ -7,6 +7,11 @@ var salvageTests = []testName{{"internal/storage/engine", "TestSalvage_KeepsEver
 // storageMutations each break one rule that limits or reports the cost of damage.
 var storageMutations = []mutation{
 	{
+		name:         "tables_lack_salts",
+		replacements: []replacement{{"internal/storage/engine/salt.go", "fs.getFormatVersion() < saltFormatVersion", "true"}},
+		tests:        []testName{nameSimulationTest("TestLostWrite_OverAFreedTableChangesNoAnswer")},
+	},
+	{
 		name:         "tables_with_tombstones_stay_queued",
 		replacements: []replacement{{"internal/storage/engine/stats.go", "dropPendingTableStats(e.db)", ""}},
 		tests:        []testName{{"internal/storage/engine", "TestFlush_OfTombstonesQueuesNoTableForStatistics"}},

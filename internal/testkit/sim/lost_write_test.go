@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -10,8 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/storage/disk"
+	"github.com/dorellpay/onelog/internal/storage/engine"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 // lostWritePatterns match the names of the tables, and of each file that a node overwrites or appends to.
@@ -70,4 +74,48 @@ func TestLostWrites_OfOneDiskChangeNoAnswer(t *testing.T) {
 			})
 		})
 	}
+}
+
+// readTables returns the stored content of the node's live and obsolete tables by path.
+func (n *simNode) readTables() map[string][]byte {
+	contents, copied := map[string][]byte{}, n.getDisk().Clone()
+	for _, file := range copied.ListFiles() {
+		if strings.HasSuffix(file.Path, ".sst") && !isStagedFile(file.Path) {
+			content, err := disk.ReadBytes(copied.Mount(), file.Path)
+			require.NoError(n.simulation.t, err)
+			contents[file.Path] = content
+		}
+	}
+	return contents
+}
+
+// A purge rewrites a shard with one record to a table of the same size, and the file system may give that the blocks of the earlier one.
+func TestLostWrite_OverAFreedTableChangesNoAnswer(t *testing.T) {
+	const interval = 10 * time.Second
+	options := newOptions()
+	options.nodeCount, options.replicaCount, options.shardCount, options.purgeInterval = 3, 3, 1, interval
+	runIdleCluster(t, options, func(s *simulation) {
+		s.createWorkload()
+		target, key := s.nodes[0], s.getKey(testedShard, "balance")
+		var paths []string
+		var contents [][]byte
+		for _, balance := range []string{"the earlier balance", "the current balance"} {
+			s.applyRequest(newPut(key, balance))
+			s.applyRequest(newRequest(&onelogv1.Operation{Type: request.Erase, Key: s.getKey(testedShard, "other")}))
+			time.Sleep(2*interval + copyTime)
+			for path, content := range target.readTables() {
+				if bytes.Contains(engine.RemoveSalt(path, bytes.Clone(content)), []byte(balance)) {
+					paths, contents = append(paths, path), append(contents, content)
+				}
+			}
+		}
+		require.Len(s.t, contents, 2)
+		require.Len(s.t, contents[1], len(contents[0]))
+		s.monitor.allowDamage(target)
+		target.crashProcess(simdisk.PowerLoss)
+		require.NoError(s.t, disk.ReplaceFile(target.getDisk().Mount(), paths[1], contents[0]))
+		target.startProcess()
+		s.scrubUntilRepaired()
+		require.Equal(s.t, "the current balance", s.readValue(key))
+	})
 }
