@@ -22,7 +22,7 @@ whose response already had the field for the progress of compactions. Compaction
 ## Leaders
 
 Nodes with the same debt are throttled at different times, because each resumes when one of its compactions ends. Both rules that move a throttled leader took the others for faster.
-A peer now counts as throttled for the slowness detector while its compactions are behind. A leader with that debt polls its followers, and does not yield to those that share it. A node whose peers keep up still hands over.
+A peer now counts as throttled for the slowness detector while its compactions are behind. A leader with that debt polls its followers, and does not yield to those that share it. The rule for a [stalled leader](stalled-leader-blocks-majority.md) takes no such follower for idle either, without which the test failed again. A node whose peers keep up still hands over.
 
 | Simulation of five nodes with slow compactions | Before | After |
 |---|---|---|
@@ -33,5 +33,14 @@ A peer now counts as throttled for the slowness detector while its compactions a
 
 **Cost.** A bulk load that outruns the compactions now runs at their rate, and each of them merges fewer tables. In a simulation that charges a fixed time per output table, which is the worst case, it took 200 s instead of 63.
 The fleet has not run this.
+
+Three real nodes and the generator shared three cores of a busy host. The runs alternated. No request failed in either version, so they show the cost and only a mild form of the fault.
+
+    bench/run.sh --nodes 3 --replicas 3 --shards 16 --keys 400000 --records 21 --record-size 48 --rate 20000 --warmup 0s --duration 15s -- --cpus 2 --workers 1 --log-replay-budget 8MiB --log-retention-budget 128MiB
+
+| | Before | After |
+|---|---|---|
+| The preload, seconds | 63, 47, 46 | 88, 67, 66 |
+| Highest p99 of the payments' first three seconds, ms | 293, 183, 67 | 91, 46, 75 |
 
 **Tests.** `TestBulkLoad_LeavesRoomInLevel0ForThePaymentsThatFollow`, `TestCompactionDebt_OfAllNodesMovesNoLeader` and `TestBulkWrite_WaitsForTheCompactionsOfAnyMemberAndDelaysNoPayment`.
