@@ -33,9 +33,12 @@ The file `purge` has one more field, which an earlier release ignores.
 - **A damaged log record that its replica could not flush** was never moved, and kept the log of all shards until the repair. A move now copies each record with its checksum and does not verify it, so the damage moves along, and the two fields that remembered a failed move are gone.
   A damaged location table becomes one damaged record, because nothing tells where its records are. Dropping a damaged record's bytes too was rejected: they may be the last copy but for one bit.
   The cost is that a read error that would not have recurred becomes permanent on that replica, which is then repaired.
-- **A snapshot or a checksum of a shard without runs** kept the old tables of all shards until it ended. Both now always detach, as they did for a shard with runs, and so bypass the block cache.
+- **A snapshot of a shard without runs** kept the old tables of all shards until it ended. It now always detaches, as it did for a shard with runs, and so bypasses the block cache.
 
-`TestPurge_OfAShardWaitsForNoDamagedShard` and `TestPurge_WaitsForNoSlowSnapshotOrChecksumOfAnotherShard` fail without these. `TestStore_KeepsADamagedEntryDamagedUntilItsFlush` had required that the segment stays, and now requires the moved file.
+`TestPurge_OfAShardWaitsForNoDamagedShard` and `TestPurge_WaitsForNoSlowSnapshotOfAnotherShard` fail without these. `TestStore_KeepsADamagedEntryDamagedUntilItsFlush` had required that the segment stays, and now requires the moved file.
+
+**What remains.** A checksum of a shard without runs still keeps those tables, for as long as `--snapshot-rate` makes it take. Detaching it too failed `TestFileVerification_FailsForADamagedSharedTableAndKeepsTheStore`:
+the detached reader met the damage of a table with several shards' state keys, and that condemns the store. A snapshot can now do the same, as with a cold cache. Skipping such tables would end both, if they provably have only state keys.
 
 **Tests.** `TestPurge_WaitsForNoShardThatCannotFlushAndReportsIt` in the simulation, `TestPurge_OfAShardWaitsForNoOther` and two tests of a trim in the log, and `TestPurge_WaitsOnlyForTheDetachedViewsOfItsShard` in the engine.
 `TestPurge_RemovesEveryByteOfEarlierEntriesAndKeepsLaterOnes` had required that a purge waits a minute for an idle shard. It now requires that for half of the timeout.
