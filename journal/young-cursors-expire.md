@@ -44,6 +44,14 @@ A controller of `992f56b7` ignores the list.
 
 The script passed in all three forms, and `TestFeed_KeepsItsCursorWhileTheLastReplicaFromBeforeAMoveIsDown` replaces it. Its four cases fail without the fix.
 
+## After a move beside a running feed
+
+Another independent check by a model expired a cursor of 20 s after a finished drain, without a fault. A feed kept the topology of its start until a read failed. One that has caught up reads only leaders and
+follows a transfer without a failure, so `RetainLog` never reached the new replicas. The archiver reads the topology every second, and did not have the bug.
+
+A periodic read in each feed would fetch the whole topology from several nodes. The feed's client takes that of its own node instead, which is one atomic load, and so does the publisher of cuts.
+`TestFeed_RetainsItsCursorOnReplicasThatAreNewerThanItsStart` fails without that.
+
 ## Other tests
 
 `TestArchive_HasNoGapIfAllReplicasMoveWhileItIsStopped`, `TestStore_RetainsEachPositionForItsLeaseWhateverOtherReadersDo`, `TestFeed_RetainsACursorWhileOtherFeedsComeAndAdvance` and `TestFeed_KeepsItsCursorWhileAllReplicasMove`, with the mutations

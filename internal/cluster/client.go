@@ -29,6 +29,8 @@ const movePollInterval = time.Second
 type Client struct {
 	*Connections
 	topology atomic.Pointer[nodev1.Topology]
+	// loadNodeTopology is nil outside a node.
+	loadNodeTopology func() *nodev1.Topology
 	// endpoints may outlive every node of the topology.
 	endpoints []string
 	// failedNodes holds the IDs of the nodes whose last checkNode has failed.
@@ -64,13 +66,25 @@ func NewClient(connections *Connections, topology *nodev1.Topology) *Client {
 	return client
 }
 
+// NewNodeClient is NewClient for a caller within a node. The client also takes each newer topology from loadTopology, which may return nil.
+func NewNodeClient(connections *Connections, topology *nodev1.Topology, loadTopology func() *nodev1.Topology) *Client {
+	client := NewClient(connections, topology)
+	client.loadNodeTopology = loadTopology
+	return client
+}
+
 // GetTopology returns the newest topology that the client has seen.
-func (c *Client) GetTopology() *nodev1.Topology { return c.topology.Load() }
+func (c *Client) GetTopology() *nodev1.Topology {
+	if c.loadNodeTopology != nil {
+		c.offerTopology(c.loadNodeTopology())
+	}
+	return c.topology.Load()
+}
 
 func (c *Client) offerTopology(topology *nodev1.Topology) {
 	for {
 		current := c.topology.Load()
-		if topology.ClusterId != current.ClusterId || topology.Version <= current.Version || c.topology.CompareAndSwap(current, topology) {
+		if topology.GetClusterId() != current.ClusterId || topology.GetVersion() <= current.Version || c.topology.CompareAndSwap(current, topology) {
 			return
 		}
 	}

@@ -122,7 +122,7 @@ func (p *CutPublisher) Run(ctx context.Context) {
 
 // publishCuts returns once there is no subscriber.
 func (p *CutPublisher) publishCuts(ctx context.Context, topology *nodev1.Topology) {
-	client := cluster.NewClient(cluster.NewConnections(p.dial), topology)
+	client := cluster.NewNodeClient(cluster.NewConnections(p.dial), topology, p.loadTopology)
 	defer client.Close()
 	p.series.takeCuts(ctx, client, p.publishEvent, p.hasJoiners)
 }

@@ -56,7 +56,8 @@ type Batch struct {
 
 // Options are the parameters of Open.
 type Options struct {
-	// RetainsEntries makes the nodes keep the entries that the caller has not released.
+	// RetainsEntries makes the nodes keep the entries that the caller has not released. The caller keeps the client's
+	// topology current, because a replica can move without a failed read.
 	RetainsEntries bool
 	// DelaysMoves also makes a move of a shard's replicas wait for those entries.
 	DelaysMoves bool

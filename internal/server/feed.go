@@ -99,7 +99,7 @@ func (s *Server) runFeed(ctx context.Context, call feedCall) *feed.Failure {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(s.draining, func() { cancel(errNotServing) })()
-	client := cluster.NewClient(cluster.NewConnections(s.config.Dialer.Dial), topology)
+	client := cluster.NewNodeClient(cluster.NewConnections(s.config.Dialer.Dial), topology, s.config.Node.LoadTopology)
 	defer client.Close()
 	err = feed.Serve(ctx, client, consumer)
 	if failure, isFailure := errors.AsType[*feed.Failure](err); isFailure {
