@@ -145,18 +145,37 @@ func findAbsence(membership *nodev1.Membership, replicaID uint64) *nodev1.Absenc
 // acceptAbsence lets a replica count its handshakes in a later membership, if that shows that no other process of it has ended
 // a comparison with earlier voters. A poll follows the commit, so the entry with its result need not be committed.
 func (g *Group) acceptAbsence(later *nodev1.Membership) {
-	a, absence := &g.activation, findAbsence(later, g.id)
-	if absence == nil || !a.isCurrent || later.Version <= max(g.membership.Version, a.laterMembership.GetVersion()) {
-		return
-	}
-	if later.PolledVersion == later.Version && absence.FirstVersion <= g.membership.Version && !g.hasUnknownBoot(absence) {
+	a := &g.activation
+	if a.isCurrent && later.Version > max(g.membership.Version, a.laterMembership.GetVersion()) &&
+		GetFirstCoveredVersion(later, g.id, g.host.ContainsPosition) <= g.membership.Version {
 		a.laterMembership = later
 	}
 }
 
-// hasUnknownBoot reports whether an absence of this replica, which may be nil, names a boot that its log lacks.
-func (g *Group) hasUnknownBoot(absence *nodev1.Absence) bool {
+// GetFirstCoveredVersion returns the lowest version with which a replica may count its handshakes in membership. That is
+// the first one of its absence if containsPosition holds for each boot in that, and otherwise the membership's own.
+func GetFirstCoveredVersion(membership *nodev1.Membership, replicaID uint64, containsPosition func(logstore.Position) bool) uint64 {
+	if absence := findAbsence(membership, replicaID); absence != nil && membership.PolledVersion == membership.Version && !hasUnknownBoot(absence, containsPosition) {
+		return absence.FirstVersion
+	}
+	return membership.Version
+}
+
+// GetPreviousVersion returns the membership version before an entry with a change or a poll's result, or 0 if that is malformed.
+func GetPreviousVersion(entry *raftpb.Entry) uint64 {
+	switch _, membership, err := DecodeMembershipChange(entry.Data); {
+	case err != nil:
+		return 0
+	case membership.PolledVersion == membership.Version:
+		return membership.Version
+	default:
+		return membership.Version - 1
+	}
+}
+
+// hasUnknownBoot reports whether an absence, which may be nil, names a boot that its replica's log lacks.
+func hasUnknownBoot(absence *nodev1.Absence, containsPosition func(logstore.Position) bool) bool {
 	return slices.ContainsFunc(absence.GetSightings(), func(seen *nodev1.Sighting) bool {
-		return !g.host.ContainsPosition(logstore.Position{BootNumber: seen.BootNumber, BootID: seen.BootId})
+		return !containsPosition(logstore.Position{BootNumber: seen.BootNumber, BootID: seen.BootId})
 	})
 }

@@ -203,7 +203,7 @@ func (g *Group) tickActivation() {
 func (g *Group) canConfirmMarker() bool {
 	a := &g.activation
 	// A repair can give an old log a later membership.
-	if !a.isCurrent || g.hasUnknownBoot(findAbsence(g.membership, g.id)) {
+	if !a.isCurrent || hasUnknownBoot(findAbsence(g.membership, g.id), g.host.ContainsPosition) {
 		return false
 	}
 	lacksMajority := func(membership *nodev1.Membership) bool {

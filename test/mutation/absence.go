@@ -13,12 +13,12 @@ var absenceMutations = []mutation{
 	},
 	{
 		name:         "absence_despite_unknown_boot",
-		replacements: []replacement{{absenceFile, " && !g.hasUnknownBoot(absence)", ""}},
+		replacements: []replacement{{absenceFile, " && !hasUnknownBoot(absence, containsPosition)", ""}},
 		tests:        []testName{{"internal/testkit/sim", "TestMissedRemoval_GivesNoVoteWithTheMarkerOfAnEarlierMachine"}},
 	},
 	{
 		name:         "absence_of_later_versions",
-		replacements: []replacement{{absenceFile, " && absence.FirstVersion <= g.membership.Version", ""}},
+		replacements: []replacement{{absenceFile, "return absence.FirstVersion", "return 0"}},
 		tests:        []testName{{"internal/consensus", "TestAbsence_IsNoEvidenceForAnOldCopyOfAReporter"}},
 	},
 	{
@@ -28,7 +28,7 @@ var absenceMutations = []mutation{
 	},
 	{
 		name:         "absence_before_its_poll",
-		replacements: []replacement{{absenceFile, "later.PolledVersion == later.Version && ", ""}},
+		replacements: []replacement{{absenceFile, "membership.PolledVersion == membership.Version && ", ""}},
 		tests:        []testName{{"internal/consensus", "TestAbsence_IsNoEvidenceAcrossAChangeWithoutAPoll"}},
 	},
 	{
@@ -68,7 +68,7 @@ var absenceMutations = []mutation{
 	},
 	{
 		name:         "marker_despite_own_absence",
-		replacements: []replacement{{"internal/consensus/activation.go", " || g.hasUnknownBoot(findAbsence(g.membership, g.id))", ""}},
+		replacements: []replacement{{"internal/consensus/activation.go", " || hasUnknownBoot(findAbsence(g.membership, g.id), g.host.ContainsPosition)", ""}},
 		tests:        []testName{{"internal/consensus", "TestMarker_NeedsAMajorityOfEveryMembershipThatNoAbsenceCovers"}},
 	},
 	{

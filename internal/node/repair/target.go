@@ -87,8 +87,7 @@ func (t *unloadedTarget) installTables(ctx context.Context, installer *engine.In
 	}
 	// The marker needs witnesses in each membership since the log's own, and a state beyond the log may skip some.
 	// It is cleared first, so that no restart finds it beside that state. See journal/repair-admits-old-disk.md.
-	mayHaveNewMembership := state.Membership.Version > t.replica.MinMembershipVersion && s.config.Marker.IsCurrent(t.shard)
-	if mayHaveNewMembership && s.maySkipMembership(ctx, t.shard, state) {
+	if s.config.Marker.IsCurrent(t.shard) && !s.keepsMarker(ctx, t.shard, state, t.replica.MinMembershipVersion) {
 		s.config.Marker.ClearCurrent(t.shard)
 	}
 	if err := installer.Commit(ctx, state); err != nil {

@@ -83,3 +83,28 @@ func TestRepairedReplica_ThatSkipsNoMembershipCompletesABareMajority(t *testing.
 		})
 	}
 }
+
+func TestRepairedReplica_WithAnAbsenceCompletesABareMajority(t *testing.T) {
+	for name, hasEarlierRebuild := range map[string]bool{"first_membership": false, "later_membership": true} {
+		t.Run(name, func(t *testing.T) {
+			options := newDamageOptions()
+			options.shardCount = 1
+			runScenario(t, options, func(s *simulation, _ *simNode, followers []*simNode) {
+				records, damaged := s.storeRecords(testedShard), followers[0]
+				if s.stopWorkload(); hasEarlierRebuild {
+					s.rebuildNode(followers[2])
+					s.waitUntilBalanced()
+				}
+				damaged.crashProcess(simdisk.ProcessCrash)
+				s.rebuildNode(followers[1])
+				records = append(records, s.putRecord(testedShard, storedKeyCount))
+				time.Sleep(time.Second)
+				s.crashNodes(simdisk.ProcessCrash, followers[2], followers[3])
+				damaged.flipBitInStates(testedShard)
+				damaged.startProcess()
+				s.requireRecords(records)
+				damaged.requireCounterAtLeast(repairCounter, 1)
+			})
+		})
+	}
+}
