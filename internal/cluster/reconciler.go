@@ -310,6 +310,7 @@ func executeAction(ctx context.Context, connections *Connections, action planner
 	changeMembership := func(change nodev1.ChangeMembershipRequest_Action) (*nodev1.Membership, error) {
 		return node.ChangeMembership(ctx, &nodev1.ChangeMembershipRequest{
 			ShardId: action.ShardID, ExpectedVersion: action.Membership.Version, Action: change, NodeId: action.NodeID, StoreId: action.StoreID,
+			FirstBoot: action.FirstBoot,
 		})
 	}
 	switch action.Kind {

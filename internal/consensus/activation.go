@@ -55,6 +55,17 @@ func (g *Group) AcceptNewLearner() {
 	}
 }
 
+// GetFirstBoot returns a boot of the store that began before this replica's ID existed, if the membership names one.
+// No earlier process has run the replica. See journal/cut-link-blocks-rebuild.md.
+func (g *Group) GetFirstBoot() (boot logstore.Position, found bool) {
+	for _, listed := range g.membership.Members {
+		if listed.ReplicaId == g.id && listed.FirstBoot != nil {
+			return logstore.Position{BootNumber: listed.FirstBoot.BootNumber, BootID: listed.FirstBoot.BootId}, true
+		}
+	}
+	return logstore.Position{}, false
+}
+
 // InheritEvidence continues the activation of the same replica from before a snapshot. One that has completed
 // it stays active: another comparison would make it miss the leader's heartbeat, while the leader's log moves on.
 func (g *Group) InheritEvidence(previous *Group) {
@@ -204,6 +215,10 @@ func (g *Group) canConfirmMarker() bool {
 	a := &g.activation
 	// A repair can give an old log a later membership.
 	if !a.isCurrent || hasUnknownBoot(findAbsence(g.membership, g.id), g.host.ContainsPosition) {
+		return false
+	}
+	// The first boot has made no comparison, so the voters need not be its witnesses.
+	if boot, found := g.GetFirstBoot(); found && !g.host.ContainsPosition(boot) {
 		return false
 	}
 	lacksMajority := func(membership *nodev1.Membership) bool {

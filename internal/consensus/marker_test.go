@@ -45,6 +45,8 @@ func TestMarker_NeedsAMajorityOfEveryMembershipThatNoAbsenceCovers(t *testing.T)
 		"absence":                       {three, answerLists{2: {polled}, 4: {grown}}, true},
 		"absence with an unknown boot":  {three, answerLists{2: {addAbsence(grown.CloneVT(), 1)}, 4: {grown}}, false},
 		"change after an absence":       {three, answerLists{2: {polled}, 4: {newMembership(6, 1, 2, 3, 4, 5, 6)}}, false},
+		"known first boot":              {setFirstBoot(three, 0), answerLists{2: {three}}, true},
+		"unknown first boot":            {setFirstBoot(three, 1), answerLists{2: {three}}, false},
 		"repaired log":                  {addAbsence(three.CloneVT(), 0), answerLists{2: {three}}, true},
 		"repaired old log":              {addAbsence(three.CloneVT(), 1), answerLists{2: {three}}, false},
 	} {
@@ -94,4 +96,11 @@ func TestMarker_WithoutAMajorityOfALaterMembershipIsAWaitThatTrustDiskEnds(t *te
 	require.Contains(t, r.GetStatus().WaitReason, "nodes [3 4] have not answered")
 	require.True(t, r.TrustDisk(time.Time{}))
 	require.True(t, r.CanActivate())
+}
+
+// setFirstBoot returns a copy of membership in which replica 1 has that boot.
+func setFirstBoot(membership *nodev1.Membership, bootID uint64) *nodev1.Membership {
+	membership = membership.CloneVT()
+	membership.Members[0].FirstBoot = &nodev1.LogPosition{BootId: bootID}
+	return membership
 }

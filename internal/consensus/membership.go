@@ -251,7 +251,9 @@ func (g *Group) buildChange(request *nodev1.ChangeMembershipRequest, replicaCoun
 			return nil, errors.New("a learner needs a node ID")
 		}
 		change = &raftpb.ConfChange{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: new(next.NextReplicaId)}
-		next.Members = append(next.Members, &nodev1.Member{ReplicaId: next.NextReplicaId, NodeId: request.NodeId, StoreId: request.StoreId, Learner: true})
+		next.Members = append(next.Members, &nodev1.Member{
+			ReplicaId: next.NextReplicaId, NodeId: request.NodeId, StoreId: request.StoreId, Learner: true, FirstBoot: request.FirstBoot,
+		})
 		next.NextReplicaId++
 	case nodev1.ChangeMembershipRequest_ACTION_PROMOTE:
 		if learner := &g.members[index]; !g.isCurrent(learner) {

@@ -21,6 +21,9 @@ const CurrentVersion uint32 = 6
 // PreviousVersion is the format version of the previous release, 992f56b7, which is the only other one that a node runs beside.
 const PreviousVersion uint32 = 5
 
+// FirstBootVersion is the first format version with Member.first_boot.
+const FirstBootVersion uint32 = 6
+
 // GetVersion returns the format version that the cluster's nodes may write. A
 // node must read every version up to CurrentVersion, whatever its topology says.
 // A topology below PreviousVersion needs no reservation, because the peer protocol then excludes every other release.

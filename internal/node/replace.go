@@ -92,7 +92,7 @@ func (w *worker) finishReplacement(shard uint32, next *nodev1.AppliedState) erro
 		} else if isSameReplica {
 			hosted.InheritEvidence(&previous.Group)
 		}
-		if w.store.isNew {
+		if boot, found := hosted.GetFirstBoot(); w.store.isNew || found && boot.BootID == w.store.log.GetPosition().BootID {
 			hosted.AcceptNewLearner()
 		}
 		err = hosted.Start()

@@ -5,5 +5,9 @@ func init() {
 		name:         "marker_outlives_skipped_membership",
 		replacements: []replacement{{"internal/node/repair/marker.go", "e.GetType() != raftpb.EntryNormal", "false"}},
 		tests:        []testName{{"internal/testkit/sim", "TestRepairedReplica_GivesNoVoteWithTheMarkerOfAnEarlierMachine"}},
+	}, mutation{
+		name:         "repair_ignores_absence",
+		replacements: []replacement{{"internal/node/repair/marker.go", "state.Membership, stored.ReplicaID,", "state.Membership, 0,"}},
+		tests:        []testName{{"internal/testkit/sim", "TestRepairedReplica_WithAnAbsenceCompletesABareMajority"}},
 	})
 }

@@ -3,6 +3,7 @@ package planner
 import (
 	"slices"
 
+	"github.com/dorellpay/onelog/internal/format"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -40,6 +41,8 @@ type Action struct {
 	// NodeID and StoreID name the subject.
 	NodeID  uint32
 	StoreID uint64
+	// FirstBoot is nil or the Member.first_boot of an AddLearner.
+	FirstBoot *nodev1.LogPosition
 	// ShardID, the Membership that the action was planned for, and the number
 	// of preceding failures are set for actions on a shard.
 	ShardID      uint32
@@ -47,6 +50,17 @@ type Action struct {
 	FailureCount int
 	// Refusal fails the action without a call, so that the shard's other steps are tried as after a refusal by its leader.
 	Refusal error
+}
+
+// findCurrentBoot returns the boot in a node's last status. It is nil before format.FirstBootVersion,
+// because an earlier release would count a marker whose log lacks that boot.
+func (p *Planner) findCurrentBoot(nodeID uint32) *nodev1.LogPosition {
+	node := p.nodes[nodeID]
+	position := node.status.GetLogPosition()
+	if position == nil || node.status.Node.GetStoreId() != node.descriptor.StoreId || format.GetVersion(p.plan.Topology) < format.FirstBootVersion {
+		return nil
+	}
+	return &nodev1.LogPosition{BootNumber: position.BootNumber, BootId: position.BootId}
 }
 
 // StartActions returns the actions that can start now. Each must be passed to
@@ -81,6 +95,7 @@ func (p *Planner) StartActions() []Action {
 		action.ShardID, action.Membership, action.FailureCount = id, shard.membership, shard.failureCount
 		if action.Kind == AddLearner {
 			action.StoreID, shard.addedNodeID = p.nodes[action.NodeID].descriptor.StoreId, action.NodeID
+			action.FirstBoot = p.findCurrentBoot(action.NodeID)
 			learnerCounts[action.NodeID]++
 		}
 		shard.isBusy = true

@@ -1028,9 +1028,11 @@ type Member struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	// 0 for a placeholder: a removed voter that still counts toward the quorum's size.
-	NodeId        uint32 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	StoreId       uint64 `protobuf:"fixed64,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	Learner       bool   `protobuf:"varint,4,opt,name=learner,proto3" json:"learner,omitempty"`
+	NodeId  uint32 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	StoreId uint64 `protobuf:"fixed64,3,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	Learner bool   `protobuf:"varint,4,opt,name=learner,proto3" json:"learner,omitempty"`
+	// A boot of the store's log that began before this replica ID existed, with the offset 0. May be absent. Format version 6.
+	FirstBoot     *LogPosition `protobuf:"bytes,5,opt,name=first_boot,json=firstBoot,proto3" json:"first_boot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1091,6 +1093,13 @@ func (x *Member) GetLearner() bool {
 		return x.Learner
 	}
 	return false
+}
+
+func (x *Member) GetFirstBoot() *LogPosition {
+	if x != nil {
+		return x.FirstBoot
+	}
+	return nil
 }
 
 // Membership is the committed configuration of one shard. It has at most one
@@ -3156,7 +3165,9 @@ type ChangeMembershipRequest struct {
 	Action          ChangeMembershipRequest_Action `protobuf:"varint,3,opt,name=action,proto3,enum=onelog.node.v1.ChangeMembershipRequest_Action" json:"action,omitempty"`
 	NodeId          uint32                         `protobuf:"varint,4,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// ACTION_ADD_LEARNER only.
-	StoreId       uint64 `protobuf:"fixed64,5,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	StoreId uint64 `protobuf:"fixed64,5,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// ACTION_ADD_LEARNER only: Member.first_boot.
+	FirstBoot     *LogPosition `protobuf:"bytes,6,opt,name=first_boot,json=firstBoot,proto3" json:"first_boot,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3224,6 +3235,13 @@ func (x *ChangeMembershipRequest) GetStoreId() uint64 {
 		return x.StoreId
 	}
 	return 0
+}
+
+func (x *ChangeMembershipRequest) GetFirstBoot() *LogPosition {
+	if x != nil {
+		return x.FirstBoot
+	}
+	return nil
 }
 
 type TransferLeadershipRequest struct {
@@ -4848,13 +4866,15 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\vversion_gap\x18\x02 \x01(\x04R\n" +
 	"versionGap\x12\x17\n" +
 	"\atime_us\x18\x04 \x01(\x03R\x06timeUs\x12*\n" +
-	"\x11source_cluster_id\x18\x03 \x01(\x06R\x0fsourceClusterId\"u\n" +
+	"\x11source_cluster_id\x18\x03 \x01(\x06R\x0fsourceClusterId\"\xb1\x01\n" +
 	"\x06Member\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x19\n" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x18\n" +
-	"\alearner\x18\x04 \x01(\bR\alearner\"\x9c\x03\n" +
+	"\alearner\x18\x04 \x01(\bR\alearner\x12:\n" +
+	"\n" +
+	"first_boot\x18\x05 \x01(\v2\x1b.onelog.node.v1.LogPositionR\tfirstBoot\"\x9c\x03\n" +
 	"\n" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
@@ -5097,13 +5117,15 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\btopology\x18\x01 \x01(\v2\x18.onelog.node.v1.TopologyR\btopology\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\rR\x06nodeId\x12\x1c\n" +
 	"\tbootstrap\x18\x03 \x01(\bR\tbootstrap\x12)\n" +
-	"\x10accepts_location\x18\x04 \x01(\bR\x0facceptsLocation\"\xbc\x02\n" +
+	"\x10accepts_location\x18\x04 \x01(\bR\x0facceptsLocation\"\xf8\x02\n" +
 	"\x17ChangeMembershipRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12)\n" +
 	"\x10expected_version\x18\x02 \x01(\x04R\x0fexpectedVersion\x12F\n" +
 	"\x06action\x18\x03 \x01(\x0e2..onelog.node.v1.ChangeMembershipRequest.ActionR\x06action\x12\x17\n" +
 	"\anode_id\x18\x04 \x01(\rR\x06nodeId\x12\x19\n" +
-	"\bstore_id\x18\x05 \x01(\x06R\astoreId\"_\n" +
+	"\bstore_id\x18\x05 \x01(\x06R\astoreId\x12:\n" +
+	"\n" +
+	"first_boot\x18\x06 \x01(\v2\x1b.onelog.node.v1.LogPositionR\tfirstBoot\"_\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12ACTION_ADD_LEARNER\x10\x01\x12\x12\n" +
@@ -5369,101 +5391,103 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	12, // 6: onelog.node.v1.Topology.valid_replicas:type_name -> onelog.node.v1.ValidReplicas
 	11, // 7: onelog.node.v1.Topology.revoked_certificates:type_name -> onelog.node.v1.RevokedCertificate
 	57, // 8: onelog.node.v1.Topology.retaining_nodes:type_name -> onelog.node.v1.Topology.RetainingNodesEntry
-	14, // 9: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
-	18, // 10: onelog.node.v1.Membership.absences:type_name -> onelog.node.v1.Absence
-	20, // 11: onelog.node.v1.Membership.origin:type_name -> onelog.node.v1.RecoveryOrigin
-	16, // 12: onelog.node.v1.Membership.expiry_delays:type_name -> onelog.node.v1.ExpiryDelay
-	17, // 13: onelog.node.v1.ExpiryDelay.voter_clocks:type_name -> onelog.node.v1.VoterClock
-	19, // 14: onelog.node.v1.Absence.sightings:type_name -> onelog.node.v1.Sighting
-	15, // 15: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
-	26, // 16: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
-	25, // 17: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
-	25, // 18: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
-	23, // 19: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
-	24, // 20: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
-	64, // 21: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
-	65, // 22: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
-	66, // 23: onelog.node.v1.AppliedState.suspension:type_name -> onelog.node.v1.Suspension
-	22, // 24: onelog.node.v1.AppliedState.erasure_keys:type_name -> onelog.node.v1.ErasureKey
-	15, // 25: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
-	1,  // 26: onelog.node.v1.ReplicaStatus.write_refusal:type_name -> onelog.node.v1.ReplicaStatus.WriteRefusal
-	2,  // 27: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
-	6,  // 28: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
-	29, // 29: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	58, // 30: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
-	31, // 31: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
-	8,  // 32: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
-	10, // 33: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
-	3,  // 34: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
-	15, // 35: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	59, // 36: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
-	39, // 37: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	10, // 38: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
-	39, // 39: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	60, // 40: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
-	4,  // 41: onelog.node.v1.CutRequest.step:type_name -> onelog.node.v1.CutRequest.Step
-	46, // 42: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
-	61, // 43: onelog.node.v1.CutResponse.leader_node_ids:type_name -> onelog.node.v1.CutResponse.LeaderNodeIdsEntry
-	14, // 44: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
-	39, // 45: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
-	50, // 46: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
-	21, // 47: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
-	62, // 48: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
-	63, // 49: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
-	47, // 50: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	21, // 51: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	8,  // 52: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
-	9,  // 53: onelog.node.v1.Topology.RetainingNodesEntry.value:type_name -> onelog.node.v1.Placement
-	40, // 54: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
-	28, // 55: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	32, // 56: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	32, // 57: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	10, // 58: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	5,  // 59: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	33, // 60: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	34, // 61: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	35, // 62: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	36, // 63: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	37, // 64: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	38, // 65: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
-	41, // 66: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	53, // 67: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	49, // 68: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	49, // 69: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
-	49, // 70: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	43, // 71: onelog.node.v1.Node.RetainLog:input_type -> onelog.node.v1.RetainLogRequest
-	42, // 72: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	44, // 73: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
-	42, // 74: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	54, // 75: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	5,  // 76: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	30, // 77: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	5,  // 78: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	5,  // 79: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	5,  // 80: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	10, // 81: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	15, // 82: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	5,  // 83: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	5,  // 84: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	5,  // 85: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	5,  // 86: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	5,  // 87: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	5,  // 88: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	48, // 89: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	53, // 90: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	51, // 91: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
-	52, // 92: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	5,  // 93: onelog.node.v1.Node.RetainLog:output_type -> onelog.node.v1.Empty
-	53, // 94: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	45, // 95: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
-	55, // 96: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	55, // 97: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	5,  // 98: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	77, // [77:99] is the sub-list for method output_type
-	55, // [55:77] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	8,  // 9: onelog.node.v1.Member.first_boot:type_name -> onelog.node.v1.LogPosition
+	14, // 10: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
+	18, // 11: onelog.node.v1.Membership.absences:type_name -> onelog.node.v1.Absence
+	20, // 12: onelog.node.v1.Membership.origin:type_name -> onelog.node.v1.RecoveryOrigin
+	16, // 13: onelog.node.v1.Membership.expiry_delays:type_name -> onelog.node.v1.ExpiryDelay
+	17, // 14: onelog.node.v1.ExpiryDelay.voter_clocks:type_name -> onelog.node.v1.VoterClock
+	19, // 15: onelog.node.v1.Absence.sightings:type_name -> onelog.node.v1.Sighting
+	15, // 16: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
+	26, // 17: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
+	25, // 18: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
+	25, // 19: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
+	23, // 20: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
+	24, // 21: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
+	64, // 22: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
+	65, // 23: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
+	66, // 24: onelog.node.v1.AppliedState.suspension:type_name -> onelog.node.v1.Suspension
+	22, // 25: onelog.node.v1.AppliedState.erasure_keys:type_name -> onelog.node.v1.ErasureKey
+	15, // 26: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
+	1,  // 27: onelog.node.v1.ReplicaStatus.write_refusal:type_name -> onelog.node.v1.ReplicaStatus.WriteRefusal
+	2,  // 28: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
+	6,  // 29: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
+	29, // 30: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
+	58, // 31: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	31, // 32: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
+	8,  // 33: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
+	10, // 34: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
+	3,  // 35: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
+	8,  // 36: onelog.node.v1.ChangeMembershipRequest.first_boot:type_name -> onelog.node.v1.LogPosition
+	15, // 37: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
+	59, // 38: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	39, // 39: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	10, // 40: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
+	39, // 41: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	60, // 42: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
+	4,  // 43: onelog.node.v1.CutRequest.step:type_name -> onelog.node.v1.CutRequest.Step
+	46, // 44: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
+	61, // 45: onelog.node.v1.CutResponse.leader_node_ids:type_name -> onelog.node.v1.CutResponse.LeaderNodeIdsEntry
+	14, // 46: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	39, // 47: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
+	50, // 48: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
+	21, // 49: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
+	62, // 50: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
+	63, // 51: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
+	47, // 52: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	21, // 53: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	8,  // 54: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
+	9,  // 55: onelog.node.v1.Topology.RetainingNodesEntry.value:type_name -> onelog.node.v1.Placement
+	40, // 56: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	28, // 57: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	32, // 58: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	32, // 59: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	10, // 60: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	5,  // 61: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	33, // 62: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	34, // 63: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	35, // 64: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	36, // 65: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	37, // 66: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	38, // 67: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	41, // 68: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	53, // 69: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	49, // 70: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	49, // 71: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
+	49, // 72: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	43, // 73: onelog.node.v1.Node.RetainLog:input_type -> onelog.node.v1.RetainLogRequest
+	42, // 74: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	44, // 75: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
+	42, // 76: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	54, // 77: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	5,  // 78: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	30, // 79: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	5,  // 80: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	5,  // 81: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	5,  // 82: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	10, // 83: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	15, // 84: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	5,  // 85: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	5,  // 86: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	5,  // 87: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	5,  // 88: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	5,  // 89: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	5,  // 90: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	48, // 91: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	53, // 92: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	51, // 93: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
+	52, // 94: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	5,  // 95: onelog.node.v1.Node.RetainLog:output_type -> onelog.node.v1.Empty
+	53, // 96: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	45, // 97: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
+	55, // 98: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	55, // 99: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	5,  // 100: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	79, // [79:101] is the sub-list for method output_type
+	57, // [57:79] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
