@@ -21,7 +21,15 @@ R's entries up to its commit index are committed too. So R's log has every membe
 
 **Tests.** `TestRepairedReplica_ThatSkipsNoMembershipCompletesABareMajority/later_membership_and_shorter_log` fails without the fix. The mutation `marker_outlives_skipped_membership` ignores the entries' types.
 
+## A missed membership change
+
+R still waited if it had missed a membership entry, although an intact R would have used its [absence](missed-removal.md). That counts only relative to the version that R has applied, which is in the unreadable state.
+The first skipped membership entry tells that version: a change raises it by one, and a poll's result keeps it. The marker now stays if the installed state has a polled absence of R that reaches back to that version,
+and R's log has all its boots. That is the test of an intact replica, in one function for both. The repair reads only up to that entry, and nothing if the absence reaches back to a version that R is known to have.
+
+`TestRepairedReplica_WithAnAbsenceCompletesABareMajority` fails with the mutation `repair_ignores_absence`. The original script passed twice.
+
 ## What remains
 
-R still waits if it has missed a membership entry, because [its witnesses may be gone](repair-admits-old-disk.md), or if the entries are truncated or exceed the bound. `test/repro/repaired_voter_blocks_majority.py` shows the first case.
-An absence could cover it, but only relative to the version that R has applied, which is in the unreadable state. That was not built.
+With an unreadable state, R still waits if the entries after its commit index are truncated, or exceed the bound before the first membership entry. `test/repro/repaired_voter_blocks_majority.py` now shows that case.
+A pair of a version and an index in the membership and in each absence would end it, except after changes by earlier releases. That was not built.

@@ -1,6 +1,6 @@
-"""A repair that skips a membership change discards the marker.
+"""A repair that cannot find the membership version of its log discards the marker.
 
-R stops, misses the rebuild of X and some writes, and gets a flipped bit in each table of the shard. Two other nodes fail,
+R stops, misses 50 MiB of writes and the rebuild of X, and gets a flipped bit in each table of the shard. Two other nodes fail,
 and R starts on its machine with its current disk. It is repaired, but waits for a comparison. --control flips no bit.
 """
 import glob
@@ -17,11 +17,18 @@ def main():
     with Fleet(5) as fleet:
         fleet.create_cluster(shard_count=1, replica_count=5)
         damaged_id, rebuilt_id, remaining_id, *failed_ids = fleet.node_ids
+        # An absence that reaches back to the first membership would need no reads.
+        fleet.kill_nodes([failed_ids[0]])
+        shutil.rmtree(fleet.get_path(failed_ids[0]))
+        fleet.start_node(failed_ids[0])
+        wait_for_setup(lambda: fleet.send_request(failed_ids[0], "GET", "/readyz")[0] == 200, 40, "the first rebuild has not ended")
         # The log exceeds its replay budget, so the shard flushes.
         for _ in range(80):
             fleet.send_until_definite([remaining_id], "PUT", format_path("kv", "filler"), os.urandom(256 << 10))
         time.sleep(3)
         fleet.kill_nodes([damaged_id])
+        for _ in range(200):
+            fleet.send_until_definite([remaining_id], "PUT", format_path("kv", "filler"), os.urandom(256 << 10))
         fleet.kill_nodes([rebuilt_id])
         shutil.rmtree(fleet.get_path(rebuilt_id))
         fleet.start_node(rebuilt_id)
