@@ -177,7 +177,7 @@ func (c *importCommand) importWithProgress(input io.Reader, size int64, options 
 	progress.Close()
 	if err != nil && c.Context().Err() != nil {
 		err = errors.New("interrupted")
-	} else if errors.Is(err, bulk.ErrInputChanged) {
+	} else if errors.Is(err, bulk.ErrInputChanged) || errors.Is(err, bulk.ErrRecovered) {
 		err = fmt.Errorf("%w; --restart imports all lines again", err)
 	}
 	if err != nil {

@@ -24,6 +24,9 @@ func ChooseNextEpoch(term uint64, now time.Time) uint64 {
 	return (max(term>>epochShift, uint64(min(max(now.Unix(), 0), maxEpochSeconds))) + 1) << epochShift
 }
 
+// GetEpoch returns the number of the epoch of term, which is 0 in a shard that trust-disks has never changed.
+func GetEpoch(term uint64) uint64 { return term >> epochShift }
+
 // BeginsEpoch reports whether an entry with term, which follows one with previousTerm, is the first of its epoch.
 func BeginsEpoch(previousTerm, term uint64) bool { return term>>epochShift > previousTerm>>epochShift }
 

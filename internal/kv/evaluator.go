@@ -37,6 +37,9 @@ type sessionKey struct{ clientID, sequence uint64 }
 // so writes to one key pipeline. Every response that it returns may reveal the
 // overlay: the caller must hold it until the open entry has been applied.
 type Evaluator struct {
+	// Epoch is that of the leader's term. The put of a version counter returns it.
+	Epoch uint64
+
 	state *State
 	host  Host
 	// The keys and values of both maps alias entries, which are append-only.

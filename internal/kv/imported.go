@@ -21,6 +21,7 @@ func (e *Evaluator) executeImport(task *Task, scratch *Scratch) *onelogv1.Respon
 	imported, response := operation.Imported, newResponse(onelogv1.Outcome_OUTCOME_APPLIED, 1)
 	if imported.VersionCounter != 0 {
 		e.raiseCounter(imported.ImportId, imported.VersionCounter)
+		response.Results[0].Version = e.Epoch
 		return response
 	}
 	current, next := scratch.records[0], newPutRecord(operation, e.requestTime)

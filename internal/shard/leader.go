@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/fifo"
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/kv"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/txn"
@@ -53,6 +54,7 @@ func (s stateMachine) BeginLeadership() {
 
 func (s stateMachine) BeginProposals() {
 	s.leader.evaluator = kv.NewEvaluator(s.state, &s.leader.serviceClock)
+	s.leader.evaluator.Epoch = format.GetEpoch(s.GetTerm())
 	s.beginTransactions()
 }
 

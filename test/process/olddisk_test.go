@@ -27,6 +27,15 @@ func (c *testCluster) copyDirectory(nodeID uint32) (path string) {
 // startRolledBackCluster increments "counter" to 6, and leaves three running
 // nodes that have the value 1: two that were down, and one that was rolled back.
 func startRolledBackCluster(t *testing.T) *testCluster {
+	return startClusterWithLostWrites(t, func(c *testCluster) {
+		for range 5 {
+			c.RequireSuccess("incr", "counter")
+		}
+	})
+}
+
+// startClusterWithLostWrites is startRolledBackCluster for the writes of sendWrites.
+func startClusterWithLostWrites(t *testing.T, sendWrites func(*testCluster)) *testCluster {
 	c := startCluster(t, 1)
 	c.RequireSuccess("incr", "counter")
 	c.applyToNodes(c.Kill, 4, 5)
@@ -34,9 +43,7 @@ func startRolledBackCluster(t *testing.T) *testCluster {
 	c.applyToNodes(c.Pause, 3)
 	oldCopy := c.copyDirectory(3)
 	c.applyToNodes(c.Resume, 3)
-	for range 5 {
-		c.RequireSuccess("incr", "counter")
-	}
+	sendWrites(c)
 	c.applyToNodes(c.Kill, 1, 2, 3)
 	require.NoError(t, os.RemoveAll(c.GetDataDirectory(3)))
 	require.NoError(t, os.Rename(oldCopy, c.GetDataDirectory(3)))

@@ -20,7 +20,7 @@ const checkpointVersion = 2
 var ErrUntrackedWrites = errors.New("the import began before the cluster and this command were upgraded, so it is unknown which of its last lines were written")
 
 // ErrRecovered means that lines which the cluster has confirmed may be missing.
-var ErrRecovered = errors.New(`"onelog recover" may have lost lines that were already imported`)
+var ErrRecovered = errors.New(`"onelog recover" or "onelog trust-disks" may have lost lines that were already imported`)
 
 // CheckNotRecovered returns ErrRecovered if routing includes a recovery that followed topologyVersion.
 func CheckNotRecovered(topologyVersion uint64, routing *onelogv1.Routing) error {
@@ -39,7 +39,8 @@ type checkpointContent struct {
 	// IsTracked is set if the shards know which lines of Pending they have written. An import below format version 3 has not set it.
 	IsTracked bool `json:"is_tracked"`
 	// TopologyVersion is from the start of the latest run. It is 0 if an earlier release has written the file.
-	TopologyVersion uint64 `json:"topology_version"`
+	TopologyVersion uint64     `json:"topology_version"`
+	Epochs          epochTable `json:"epochs"`
 }
 
 // Checkpoint is a file that holds the progress of one import into one cluster. It
@@ -75,6 +76,9 @@ func OpenCheckpoint(fs disk.FS, path string, routing *onelogv1.Routing, restart 
 		return nil, fmt.Errorf("checkpoint %s after line %d: %w", path, stored.Position.LineCount, ErrRecovered)
 	default:
 		c.content = stored
+	}
+	if !c.content.hasSentLines() {
+		c.content.Epochs = epochTable{IsComplete: true}
 	}
 	c.content.TopologyVersion = routing.Version
 	c.content.IsTracked = true

@@ -57,7 +57,7 @@ func (s *trackingStore) Submit(_ context.Context, message *onelogv1.Request, don
 		s.lastBatches[shardID], s.isPositionWritten[id] = position.GetBatch(), true
 		s.values[string(operation.Key)], s.isValueWritten[string(operation.Value)] = string(operation.Value), true
 	}
-	done(&onelogv1.Response{Id: message.Id, Outcome: request.Applied})
+	done(&onelogv1.Response{Id: message.Id, Outcome: request.Applied, Results: []*onelogv1.Result{{}}})
 }
 
 // runImport does not save the checkpoint after an error, like a killed process.

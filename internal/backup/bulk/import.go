@@ -38,9 +38,8 @@ type ImportOptions struct {
 	OnProgress func(Position)
 
 	// id is random, and equal in all calls that resume one import.
-	id           uint64
-	limiter      *rate.Limiter
-	isRestricted *atomic.Bool
+	id      uint64
+	limiter *rate.Limiter
 }
 
 // partsPerSecond divides ImportOptions.Rate, so that a limited import sends no long bursts.
@@ -86,12 +85,18 @@ type pendingChunk struct {
 // after it has written all earlier lines, and no later one. After an error, a
 // read of input may still be in progress. No on_expiry of the input runs before a Resume.
 func Import(ctx context.Context, input io.Reader, options ImportOptions) (ImportSummary, error) {
-	resumed := checkpointContent{ImportID: newImportID()}
+	resumed, epochs := checkpointContent{ImportID: newImportID()}, &epochTable{IsComplete: true}
 	if options.Checkpoint != nil {
-		resumed = options.Checkpoint.content
+		resumed, epochs = options.Checkpoint.content, &options.Checkpoint.content.Epochs
 	}
 	options.id, options.ShardCount, options.limiter = resumed.ImportID, max(options.ShardCount, 1), newLimiter(options.Rate)
-	options.isRestricted = new(atomic.Bool)
+	var progressTime atomic.Pointer[time.Time]
+	progressTime.Store(new(time.Now()))
+	counterWriter := newLane(options, &progressTime)
+	counterWriter.epochs = epochs
+	if err := counterWriter.checkEpochs(ctx); err != nil {
+		return ImportSummary{}, err
+	}
 	input = newTextReader(newGzipReader(input))
 	if options.IsCSV {
 		input = &csvConverter{input: input}
@@ -102,14 +107,10 @@ func Import(ctx context.Context, input io.Reader, options ImportOptions) (Import
 	expiring := expiringKeys{}
 	go readChunks(groupCtx, input, resumed.Position, slices.Clone(resumed.Pending), options.ShardCount, expiring, chunks)
 
-	var progressTime atomic.Pointer[time.Time]
-	progressTime.Store(new(time.Now()))
-	d := dispatcher{hasOnExpiry: resumed.Position.HasOnExpiry, counterWriter: newLane(options, &progressTime), checkpoint: options.Checkpoint, openExportCount: resumed.Position.OpenExportCount, expiring: expiring}
-	var writers []*lane
+	d := dispatcher{hasOnExpiry: resumed.Position.HasOnExpiry, counterWriter: counterWriter, checkpoint: options.Checkpoint, openExportCount: resumed.Position.OpenExportCount, expiring: expiring}
 	for index := range d.lanes {
 		d.lanes[index] = make(chan laneJob, pipelineDepth+1)
 		writer := newLane(options, &progressTime)
-		writers = append(writers, writer)
 		if options.Checkpoint != nil {
 			writer.position = &onelogv1.ImportPosition{ImportId: options.id}
 		}
@@ -119,6 +120,9 @@ func Import(ctx context.Context, input io.Reader, options ImportOptions) (Import
 	summary := ImportSummary{SkippedLineCount: resumed.Position.LineCount}
 	group.Go(func() error { return confirmChunks(groupCtx, pending, options, &summary) })
 	err := group.Wait()
+	if err == nil {
+		err = counterWriter.checkEpochs(ctx)
+	}
 	summary.NeedsResume = d.hasOnExpiry
 	if err != nil || options.Checkpoint == nil {
 		return summary, err
@@ -126,8 +130,8 @@ func Import(ctx context.Context, input io.Reader, options ImportOptions) (Import
 	// The shards may forget the import only once no run can repeat a chunk. That
 	// only frees space, so its failure does not change the outcome.
 	if options.Checkpoint.Save() == nil {
-		end := &onelogv1.ImportPosition{ImportId: options.id, Batch: options.Checkpoint.GetPosition().LineCount, EndsImport: true}
-		_ = newLane(options, &progressTime).endImport(ctx, end, writers)
+		counterWriter.position = &onelogv1.ImportPosition{ImportId: options.id, Batch: options.Checkpoint.GetPosition().LineCount, EndsImport: true}
+		_ = counterWriter.writeToKnownShards(ctx, numberedRecord{})
 	}
 	return summary, nil
 }
@@ -215,6 +219,11 @@ func (d *dispatcher) prepareChunk(ctx context.Context, next *chunk) error {
 			return err
 		}
 		d.versionCounter = counter.versionCounter
+	}
+	if d.counterWriter.isRestricted {
+		if err := d.counterWriter.raiseNewCounters(ctx, next); err != nil {
+			return err
+		}
 	}
 	if d.checkpoint == nil || next.isEmpty() {
 		return nil

@@ -42,7 +42,7 @@ func (s *mapStore) Submit(_ context.Context, message *onelogv1.Request, done fun
 		s.values[string(operation.Key)] = string(operation.Value)
 	}
 	s.mutex.Unlock()
-	done(&onelogv1.Response{Id: message.Id, Outcome: request.Applied})
+	done(&onelogv1.Response{Id: message.Id, Outcome: request.Applied, Results: []*onelogv1.Result{{}}})
 }
 
 // buildLines returns lines whose value is their line number.

@@ -49,11 +49,11 @@ type lane struct {
 	// progressTime is when a write was last accepted. All lanes share it, because
 	// they compete for the same capacity.
 	progressTime *atomic.Pointer[time.Time]
-	// limiter and isRestricted are shared too.
-	limiter      *rate.Limiter
-	isRestricted *atomic.Bool
-	// shardKeys has a key of each shard that the lane has written in a restricted import.
-	shardKeys map[uint32][]byte
+	// limiter is shared too.
+	limiter *rate.Limiter
+	// Only the lane that writes the version counters has epochs and isRestricted.
+	epochs       *epochTable
+	isRestricted bool
 	// winningLines is scratch space: the line of each key of a batch that takes effect.
 	winningLines map[recordID]uint64
 	counts       writeCounts
@@ -70,7 +70,6 @@ func newLane(options ImportOptions, progressTime *atomic.Pointer[time.Time]) *la
 	return &lane{
 		store: options.Store, shardCount: options.ShardCount, request: newPutRequest(options.id, options.IsIfAbsent), timeout: cmp.Or(options.Timeout, DefaultTimeout),
 		progressTime: progressTime, limiter: options.limiter, winningLines: map[recordID]uint64{}, nextIndexes: map[uint32]uint32{},
-		isRestricted: options.isRestricted, shardKeys: map[uint32][]byte{},
 	}
 }
 
@@ -118,7 +117,7 @@ func (l *lane) raiseCounters(ctx context.Context, counter numberedRecord) error 
 	}
 	err := l.writeToAllShards(ctx, counter)
 	if counter.versionCounter == request.MinVersionCounter && errors.Is(err, client.ErrPermissionDenied) {
-		l.isRestricted.Store(true)
+		l.isRestricted = true
 		return nil
 	}
 	return err
@@ -129,11 +128,6 @@ func (l *lane) raiseCounters(ctx context.Context, counter numberedRecord) error 
 func (l *lane) writeRecords(ctx context.Context, records []numberedRecord) error {
 	for batch := range slices.Chunk(records, request.MaxImportBatchSize) {
 		firstLineNumber := batch[0].lineNumber
-		if l.isRestricted.Load() {
-			if err := l.raiseNewCounters(ctx, batch); err != nil {
-				return err
-			}
-		}
 		if batch = l.removeSuperseded(batch); l.position != nil {
 			l.position.Batch = firstLineNumber
 			l.assignIndexes(batch)
@@ -188,6 +182,11 @@ func (l *lane) writeBatch(ctx context.Context, batch []numberedRecord) error {
 		mayRetry := min(time.Since(startTime), time.Since(*l.progressTime.Load())) < l.timeout
 		for index, response := range responses {
 			switch {
+			case response.Outcome == request.Applied && batch[index].versionCounter != 0:
+				key := batch[index].key
+				if err := l.epochs.recordEpoch(l.getShard(key), key, response.Results[0].Version); err != nil {
+					return err
+				}
 			case response.Outcome == request.Applied:
 				if version := batch[index].version; version != 0 && batch[index].idempotencyKey == nil && response.Results[0].Version != version {
 					l.counts.newVersionCount++

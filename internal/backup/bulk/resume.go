@@ -25,6 +25,11 @@ func applyToAllShards(ctx context.Context, options ImportOptions, operation onel
 	var progressTime atomic.Pointer[time.Time]
 	progressTime.Store(new(time.Now()))
 	err := newLane(options, &progressTime).writeToAllShards(ctx, numberedRecord{record: record{shardOperation: operation}})
+	return replaceLineNumber(err, description)
+}
+
+// replaceLineNumber describes the failure of a write that belongs to no line.
+func replaceLineNumber(err error, description string) error {
 	if lineError, ok := errors.AsType[*LineError](err); ok {
 		return fmt.Errorf("%s: %w", description, lineError.Err)
 	}

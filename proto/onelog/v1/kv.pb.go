@@ -796,6 +796,7 @@ type Imported struct {
 	// Instead of version, up to 2^63: the put stores no record, and the shard of
 	// its key assigns only versions above it, and above the cluster time in
 	// microseconds, from then on. The value 1 needs only a write permission.
+	// The result's version is 0, or a number that each trust-disks of the shard raises.
 	VersionCounter uint64 `protobuf:"varint,4,opt,name=version_counter,json=versionCounter,proto3" json:"version_counter,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
