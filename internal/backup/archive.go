@@ -73,6 +73,20 @@ func RunArchive(ctx context.Context, client *cluster.Client, directory Directory
 	return nil
 }
 
+// repeatWhileArchiving repeats a job of an archive until it succeeds or ctx ends. A backup returns the job's first error.
+func (a *archiver) repeatWhileArchiving(ctx context.Context, runJob func() error) error {
+	for {
+		err := runJob()
+		if err == nil || a.schedule == nil || ctx.Err() != nil {
+			return err
+		}
+		a.directory.getLogger().Error("a snapshot has failed, and starts again while the log is copied", "error", err.Error())
+		if err := clock.Sleep(ctx, restartDelay); err != nil {
+			return err
+		}
+	}
+}
+
 // waitForTakeover follows the segments of another process, and returns with the state from which to continue them.
 //
 // Only a segment that ends at a cut is progress. That is a restore point, unless a backup is running. While others

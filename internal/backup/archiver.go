@@ -27,14 +27,15 @@ var errComplete = errors.New("the backup is complete")
 //
 // followLog groups the committed entries into segments, and storeSegments stores those in order. Beside them,
 // repairSnapshots copies each shard whose snapshot the log does not continue: all at first, and later one whose log
-// was lost. refreshSnapshots replaces old snapshots, so that a restore replays a bounded log. auditPeriodically finds
-// the objects that the storage has lost, and hands their shards to repairSnapshots.
+// was lost, once restartShards follows it again. refreshSnapshots replaces old snapshots, so that a restore replays
+// a bounded log. auditPeriodically finds the objects that the storage has lost, and hands their shards to repairSnapshots.
 //
 // Invariants, beside those of package archive:
 //   - The nodes are asked to retain all entries after the last segment that the storage has confirmed. So a restart loses
 //     no entry that the retention budget covers, and keeps no state of its own.
 //   - A restore point is reported, and a manifest created, only after that confirmation. At most two segments lack it.
 //   - No point is reported before an audit, and none is stored or reported for a manifest that an audit has found damaged.
+//   - The copy of a shard's log waits for no cut and no snapshot, and outlasts their failure. It is what recover has of that shard.
 //   - A snapshot begins after header, at or beyond its index, and has the next segment as its FirstSegment.
 //   - A segment is a restore point only if it ends exactly at a cut, and continues every snapshot of the newest manifest.
 //   - The times of a manifest's restore points do not decrease. If cluster time does, the next cut gets a new manifest.
@@ -133,7 +134,10 @@ func (a *archiver) run(ctx context.Context) error {
 	builder, storedHeader := newSegmentBuilder(a.header), a.header
 	a.isRepairing = true
 	group, groupCtx := errgroup.WithContext(ctx)
-	group.Go(func() error { return a.followLog(groupCtx, builder) })
+	// The reader reports a shard once until it is added again, so no send blocks.
+	lostShards := make(chan *logreader.ShardError, len(a.files))
+	group.Go(func() error { return a.followLog(groupCtx, builder, lostShards) })
+	group.Go(func() error { return a.restartShards(groupCtx, builder, lostShards) })
 	group.Go(func() error { return a.storeSegments(groupCtx, group, builder) })
 	group.Go(func() error { return a.refreshTopology(groupCtx) })
 	group.Go(func() error {

@@ -34,8 +34,8 @@ type sealedSegment struct {
 // segmentBuilder passes the entries from followLog to storeSegments. A segment is sealed only when the storage can
 // take it, at the newest cut that has arrived by then. So slow storage makes larger segments, and no queue of them.
 type segmentBuilder struct {
-	// hasSegment wakes takeSegment, and hasSpace wakes followLog.
-	hasSegment, hasSpace chan struct{}
+	// hasSegment wakes takeSegment, hasSpace wakes followLog, and hasSealed wakes beginRange.
+	hasSegment, hasSpace, hasSealed chan struct{}
 
 	mutex sync.Mutex
 	// header has the positions after all entries.
@@ -50,7 +50,8 @@ type segmentBuilder struct {
 
 func newSegmentBuilder(previous *nodev1.SegmentHeader) *segmentBuilder {
 	return &segmentBuilder{
-		hasSegment: make(chan struct{}, 1), hasSpace: make(chan struct{}, 1), entries: make(map[uint32][]*raftpb.Entry), startTime: time.Now(),
+		hasSegment: make(chan struct{}, 1), hasSpace: make(chan struct{}, 1), hasSealed: make(chan struct{}, 1),
+		entries: make(map[uint32][]*raftpb.Entry), startTime: time.Now(),
 		header: &nodev1.SegmentHeader{ArchiveId: previous.ArchiveId, Sequence: previous.Sequence + 1, Ranges: previous.CloneVT().Ranges},
 	}
 }
@@ -140,6 +141,7 @@ func (b *segmentBuilder) takeSegment(ctx context.Context) (sealedSegment, error)
 	b.isDue = b.size >= archive.SegmentSize
 	b.mutex.Unlock()
 	wakeup.Signal(b.hasSpace)
+	wakeup.Signal(b.hasSealed)
 	for _, shardID := range slices.Sorted(maps.Keys(entries)) {
 		if len(entries[shardID]) > 0 {
 			sealed.Body.Shards = append(sealed.Body.Shards, &nodev1.SegmentBody_Shard{
@@ -161,7 +163,7 @@ func (b *segmentBuilder) waitForSpace(ctx context.Context) error {
 
 // beginRange discards the entries of a shard. It first waits until a cut that needs them has its segment.
 func (b *segmentBuilder) beginRange(ctx context.Context, position *nodev1.CutPosition) error {
-	if err := b.waitUntil(ctx, b.hasSpace, func() bool { return b.cut == nil }); err != nil {
+	if err := b.waitUntil(ctx, b.hasSealed, func() bool { return b.cut == nil }); err != nil {
 		return err
 	}
 	defer b.mutex.Unlock()
@@ -171,20 +173,16 @@ func (b *segmentBuilder) beginRange(ctx context.Context, position *nodev1.CutPos
 	return nil
 }
 
-func (a *archiver) followLog(ctx context.Context, builder *segmentBuilder) error {
-	// restart is the cut from which the shards continue that are reported as lost in a row.
-	var restart *cluster.Cut
+// followLog passes each shard whose log is lost to restartShards.
+func (a *archiver) followLog(ctx context.Context, builder *segmentBuilder, lostShards chan<- *logreader.ShardError) error {
 	for {
 		batch, err := a.reader.Read(ctx)
 		if lost, isLost := errors.AsType[*logreader.ShardError](err); isLost {
-			if restart, err = a.restartShard(ctx, builder, lost, restart); err == nil {
-				continue
-			}
-		}
-		if err != nil {
+			lostShards <- lost
+			continue
+		} else if err != nil {
 			return err
 		}
-		restart = nil
 		builder.addBatch(batch)
 		if err := builder.waitForSpace(ctx); err != nil {
 			return err
@@ -192,17 +190,34 @@ func (a *archiver) followLog(ctx context.Context, builder *segmentBuilder) error
 	}
 }
 
-// restartShard begins a new range at cut, which it takes if that is nil. No earlier snapshot is valid for that range.
-func (a *archiver) restartShard(ctx context.Context, builder *segmentBuilder, lost *logreader.ShardError, cut *cluster.Cut) (_ *cluster.Cut, err error) {
-	if cut == nil {
-		a.directory.getLogger().Warn("the log has a gap, so there is no new restore point until its shards have new snapshots", "cause", lost.Error())
-		if cut, err = logreader.TakeCut(ctx, a.client); err != nil {
-			return nil, adviseSurvivors(ctx, a.client, err)
+// restartShards begins a new range for each of lostShards, at a cut. No earlier snapshot is valid for that range.
+func (a *archiver) restartShards(ctx context.Context, builder *segmentBuilder, lostShards <-chan *logreader.ShardError) error {
+	for {
+		var lost []*logreader.ShardError
+		select {
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case first := <-lostShards:
+			lost = append(lost, first)
+		}
+		a.directory.getLogger().Warn("the log has a gap, so there is no new restore point until its shards have new snapshots", "cause", lost[0].Error())
+		var cut *cluster.Cut
+		err := a.repeatWhileArchiving(ctx, func() (err error) {
+			cut, err = logreader.TakeCut(ctx, a.client)
+			return adviseSurvivors(ctx, a.client, err)
+		})
+		if err != nil {
+			return err
+		}
+		// A shard that has lost its position in the cut too is reported again.
+		for range len(lostShards) {
+			lost = append(lost, <-lostShards)
+		}
+		for _, shard := range lost {
+			if err := builder.beginRange(ctx, cut.Positions[shard.ShardID]); err != nil {
+				return err
+			}
+			a.reader.AddShard(cut.Positions[shard.ShardID])
 		}
 	}
-	if err := builder.beginRange(ctx, cut.Positions[lost.ShardID]); err != nil {
-		return nil, err
-	}
-	a.reader.AddShard(cut.Positions[lost.ShardID])
-	return cut, nil
 }

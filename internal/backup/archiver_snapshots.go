@@ -94,18 +94,22 @@ func (a *archiver) loadSnapshots(ctx context.Context) error {
 
 func (a *archiver) repairSnapshots(ctx context.Context) error {
 	for repairCount := 0; ; {
-		a.mutex.Lock()
-		shardIDs := a.listBrokenShards()
-		a.isRepairing = true
-		a.mutex.Unlock()
-		if len(shardIDs) > 0 {
+		err := a.repeatWhileArchiving(ctx, func() error {
+			a.mutex.Lock()
+			shardIDs := a.listBrokenShards()
+			a.isRepairing = true
+			a.mutex.Unlock()
+			if len(shardIDs) == 0 {
+				return nil
+			}
 			if repairCount++; repairCount > maxRepairCount && a.schedule == nil {
 				return fmt.Errorf("shard %d: the log after its snapshot is no longer available after %d attempts; "+
 					"run the command nearer to the nodes, or raise their --log-retention-budget", shardIDs[0], maxRepairCount)
 			}
-			if err := a.copySnapshots(ctx, shardIDs); err != nil {
-				return err
-			}
+			return a.copySnapshots(ctx, shardIDs)
+		})
+		if err != nil {
+			return err
 		}
 		a.mutex.Lock()
 		a.isRepairing = false
@@ -155,10 +159,13 @@ func (a *archiver) refreshSnapshots(ctx context.Context) error {
 			return context.Cause(ctx)
 		case <-a.needsRefresh:
 		}
-		a.mutex.Lock()
-		shardIDs := a.listOldShards()
-		a.mutex.Unlock()
-		if err := a.copySnapshots(ctx, shardIDs); err != nil {
+		err := a.repeatWhileArchiving(ctx, func() error {
+			a.mutex.Lock()
+			shardIDs := a.listOldShards()
+			a.mutex.Unlock()
+			return a.copySnapshots(ctx, shardIDs)
+		})
+		if err != nil {
 			return err
 		}
 	}

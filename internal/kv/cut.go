@@ -51,6 +51,7 @@ func compareEngineOrder(first, second []byte) int {
 }
 
 // VisitRecords passes visit the completed records of a shard, whose stored ones readRecords visits in engine key order.
+// It omits the expired ones, as each snapshot does, because an increment in escrow has found those absent.
 // The data records keep that order. One whose version only its commit would assign gets the shard's last version plus versionGap.
 func (c *Cut) VisitRecords(shardID uint32, versionGap uint64, readRecords func(RecordVisitor) error, visit RecordVisitor) error {
 	state := c.states[shardID]

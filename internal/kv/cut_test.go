@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/snapshot"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -55,4 +57,51 @@ func TestCut_CommitsExactlyTheDecidedIntentsAndCompletesErasures(t *testing.T) {
 		return nil
 	}))
 	require.Equal(t, []string{"{p}a=new@7", "{p}counter=13@120", "{p}empty=4@120", "{p}read=10@1", "{p}z=last@7"}, visited)
+}
+
+// An archive has an expired record that a compaction has dropped before the prepare.
+func TestCut_CommitsAnIncrementOfAnExpiredRecordAsTheShardDoes(t *testing.T) {
+	for _, expiredValue := range []string{"70", "no integer"} {
+		shard := newTestShard(t)
+		shard.executeRequest(buildPut("counter", []byte(expiredValue), 10))
+		shard.applyAll()
+		archived := shard.state.GetMemtables()[0]
+		shard.flushAll()
+		shard.now += 1000
+		clear(shard.engine)
+		shard.restartShard()
+		credit := []*onelogv1.Operation{{Type: request.Increment, Key: []byte("counter"), Delta: 5}}
+		intentID := shard.executeRequest(&onelogv1.Request{Step: &onelogv1.Step{Type: request.Prepare, AttemptId: 1}, Operations: credit}).IntentId
+		shard.applyAll()
+
+		state := shard.state.Export()
+		state.Index, state.Term, state.Membership = 1, 1, &nodev1.Membership{}
+		require.Equal(t, nodev1.Intent_MODE_ESCROW, state.Intents[0].Writes[0].Mode)
+		cut, part := NewCut(), &nodev1.Decision_Part{Slot: uint32(keyspace.GetSlot(credit[0].Key)), IntentId: intentID}
+		cut.AddShard(1, state)
+		cut.AddShard(2, &nodev1.AppliedState{Decisions: []*nodev1.Decision{{AttemptId: 1, Parts: []*nodev1.Decision_Part{part}}}})
+		var visited []string
+		require.NoError(t, cut.VisitRecords(1, 100, func(visit RecordVisitor) error {
+			changes := snapshot.Changes{Records: snapshot.NewTableReader(archived)}
+			return snapshot.Pipe(t.Context(), func(ctx context.Context, send snapshot.SendFunc) error {
+				return snapshot.Pipe(ctx, func(_ context.Context, send snapshot.SendFunc) error { return snapshot.WriteEmpty(state, send) },
+					func(receive snapshot.ReceiveFunc) error { return snapshot.Merge(ctx, receive, changes, send) })
+			}, func(receive snapshot.ReceiveFunc) error {
+				_, err := snapshot.Read(t.Context(), receive, nil, func(key, encoded []byte) error {
+					record, err := keyspace.DecodeRecord(encoded)
+					require.NoError(t, err)
+					return visit(keyspace.KindData, key[keyspace.PrefixSize:], record)
+				})
+				return err
+			})
+		}, func(_ keyspace.Kind, _ []byte, record keyspace.Record) error {
+			visited = append(visited, fmt.Sprintf("%s until %d", record.Value, record.ExpiresAt))
+			return nil
+		}))
+
+		shard.executeRequest(&onelogv1.Request{Step: &onelogv1.Step{Type: request.Commit, AttemptId: 1, IntentId: intentID}})
+		committed := shard.executeRequest(&onelogv1.Request{Operations: []*onelogv1.Operation{buildGet("counter")}}).Results[0]
+		require.Equal(t, "5", string(committed.Value))
+		require.Equal(t, []string{"5 until 0"}, visited)
+	}
 }
