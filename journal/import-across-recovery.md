@@ -20,4 +20,18 @@ status: current
 
 **Regression.** The last check first asked only `--endpoints`, so a complete import failed if those had stopped, as a check by a model showed. It now also asks the nodes of the first routing.
 
-**Tests.** `TestImport_NeitherSucceedsNorResumesAcrossARecovery` and `TestImport_SucceedsAfterItsOnlyEndpointHasStopped`.
+**`trust-disks` had the same bug,** as a further independent check by a model showed: 134,464 of 200,000 records after a resume, and 115,169 after one run, both with exit status 0.
+It raises no topology version. The put of a version counter, which precedes each shard's first line, now returns the epoch of the leader's term. The checkpoint keeps it with a key
+of that shard, and each run repeats those puts before its first line and after its last.
+
+| Option | Why not |
+|---|---|
+| `trust-disks` raises the topology version | It could be interrupted between the shard and the topology, and the controller takes such a gap for a recovery that supersedes its plan |
+| Read the history numbers from the status | That needs an administrator's certificate |
+| Return the history number | A node of format 5 returns 0, so an upgrade during an import into a recovered cluster would look like a loss. The epoch is 0 in both |
+
+That costs one write per shard at the end of a run, and one at the start of a resumed one. Throughput was not measured. The import also fails after a `trust-disks` that has lost nothing.
+The command of format 5 does not notice `trust-disks`. By reading, no other user of the gap has the mistake: backups, exports and feeds compare history numbers and terms, an erasure is state of its shard,
+a session is lost together with its write, and `bench` and the controller ask about a TTL delay and a plan that only `recover` changes.
+
+**Tests.** `TestImport_NeitherSucceedsNorResumesAcrossTrustDisks`, `TestImport_NeitherSucceedsNorResumesAcrossARecovery` and `TestImport_SucceedsAfterItsOnlyEndpointHasStopped`.

@@ -43,6 +43,12 @@ have it. The page therefore counts each payment's entries per account, and print
 A later check by a model broke the first version of the page twice. Repairs with their original `min` were declined, because the refunds that they had spent
 wait until the last step, so they are sent without bounds. And `awk` compared long numeric keys as floating-point numbers.
 
+A third check broke it twice more, each time with the right sum. Step 3 let callers repeat unknown requests before the repairs, so a debit passed its `min` on a balance
+that lacked an acknowledged one (-100), and a capture took a hold whose void was lost. Step 3 now only resolves, and the pages of `restore`, `recover` and `trust-disks` stop the clients first.
+And a repaired authorization got its TTL anew, unsuspended, so in 2 of about 30 rounds it was refunded before the repair of its capture. Such a hold now gets a long TTL.
+Suspending every new hold until `resume` would also have fixed that, but delays live refunds after each `trust-disks`, and an open hold needs its remaining time anyway.
+`TestReconcilePage_KeepsBoundsAndEndsEachHoldOnce` takes the commands and that TTL from the page. It fails with a repeat in step 3, and with the original TTL.
+
 **Cost.** Format version 6. A transfer across two shards with a UUID as its key logs 315 bytes instead of 242, and its idempotency record has 48 bytes
 instead of 27 (1,000 transfers over HTTP on one node). Throughput was not measured.
 A query for an attempt that the home does not know reads one record. Requests within one shard are unchanged. `resume` reads the state of every shard.

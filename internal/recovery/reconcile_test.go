@@ -143,12 +143,15 @@ type operator struct {
 	cluster   *clustertest.Cluster
 	directory string
 	commands  []string
+	// holdTTL is that of a repaired hold whose capture or void follows.
+	holdTTL string
 }
 
 // The commands of the page, in its order.
 const (
 	listParts = iota
 	endParts
+	settleUnknown
 	addUpMoney
 	countEntries
 	repeatPayment
@@ -165,6 +168,9 @@ func newOperator(t *testing.T, c *clustertest.Cluster) *operator {
 		o.commands = append(o.commands, string(block[1]))
 	}
 	require.Len(t, o.commands, commandCount)
+	match := regexp.MustCompile(`"ttl": "(\w+)"`).FindSubmatch(page)
+	require.NotNil(t, match)
+	o.holdTTL = string(match[1])
 	return o
 }
 
@@ -228,7 +234,7 @@ func (o *operator) repairPayment(p payment, expectedCount int, listed recovery.T
 	}
 }
 
-// callerFunc is step 3 for a payment with an idempotency key. It updates counts, and returns whether the caller takes the payment as applied.
+// callerFunc is step 3 for a payment with an idempotency key, or a retry that was not stopped. It updates counts, and returns whether the caller takes the payment as applied.
 type callerFunc func(t *testing.T, store *client.Client, p payment, counts *[2]int) (isApplied bool)
 
 func keepAcknowledgement(*testing.T, *client.Client, payment, *[2]int) bool { return true }
