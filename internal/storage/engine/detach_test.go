@@ -118,7 +118,7 @@ func TestDetach_StopsAtADamagedBlockAndReportsItsShard(t *testing.T) {
 		require.NoError(t, installModel(engine, span, shardModel{}.applyRecords(makeRecords(span, 0, 200, 0), 0)))
 		names := listTableFiles(t, engine)
 		slices.Sort(names)
-		file, err := engine.saltedFS.FS.OpenReadWrite(engine.getStoredPath(names[len(names)/2]), "")
+		file, err := engine.saltedFS.OpenReadWrite(engine.getStoredPath(names[len(names)/2]), "")
 		require.NoError(t, err)
 		_, err = file.WriteAt([]byte("damage"), 100)
 		require.NoError(t, err)
