@@ -155,6 +155,7 @@ func TestSalts_BeginWithTheFormatVersionAndEndWithTheirFiles(t *testing.T) {
 			require.NoError(t, installModel(engine, testSpans[index], model))
 		}
 		time.Sleep(time.Minute)
+		synctest.Wait()
 		require.Len(t, engine.saltedFS.salts, len(listStoredTables(device)))
 	})
 }
