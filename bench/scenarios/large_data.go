@@ -41,7 +41,7 @@ func runLargeData(r *run) {
 		r.runPhase(phaseNewLeader, r.baseline)
 	}
 	stopEviction()
-	r.restartCold(restart)
+	r.restartCold(restart, 10)
 	r.addFigure("healthy_seconds", r.waitHealthy())
 	r.finishLoad()
 

@@ -90,7 +90,7 @@ func runRestart(r *run) {
 	r.beginPhase(phaseFault)
 	restart := killNode(r, r.targetNodeID)
 	releaseFlushes()
-	r.restartCold(restart)
+	r.restartCold(restart, 10)
 	var replayedCount uint64
 	for _, replica := range r.getNodeStatus(r.targetNodeID).Replicas {
 		replayedCount += replica.ReplayedEntryCount
@@ -106,27 +106,55 @@ func runRestart(r *run) {
 	r.addFigure("other_shards_p99_ms", r.Load.GetPhase(phaseRecovery).SubsetWriteLatency.P99)
 }
 
+// runRejoin measures the latency only until the target node is ready.
+func runRejoin(r *run) {
+	r.startCluster()
+	r.startLoad()
+	r.runPhase(phaseBefore, r.baseline)
+	r.beginPhase(phaseFault)
+	restart := killNode(r, r.targetNodeID)
+	r.sleepFor(r.load.Duration)
+	var logBytes uint64
+	for _, node := range r.nodes.GetNodes() {
+		if node.ID != r.targetNodeID {
+			logBytes = max(logBytes, r.getNodeStatus(node.ID).LogBytes)
+			requireSuccess(evictDirectory(node.DataDirectory))
+		}
+	}
+	r.restartCold(restart, 30)
+	r.beginPhase("balance")
+	r.waitBalanced()
+	r.finishLoad()
+
+	r.addFigure("log_bytes", float64(logBytes))
+	r.addSlowdownTarget("write", r.Load.GetPhase(phaseBefore).WriteLatency, r.Load.GetPhase(phaseRecovery).WriteLatency, 2)
+	r.addUpperTarget("snapshot_count", float64(r.collectStatus().Nodes[r.targetNodeID-1].Counters["snapshots_installed"]), 0)
+	r.addUpperTarget("error_count", r.countErrors(), 0)
+}
+
 // restartCold starts the killed target node with its files out of the page cache, and times it until it is ready.
-func (r *run) restartCold(restart func()) {
+func (r *run) restartCold(restart func(), limitSeconds float64) {
 	requireSuccess(evictDirectory(r.getTargetNode().DataDirectory))
 	r.beginPhase(phaseRecovery)
 	start := time.Now()
 	restart()
 	r.waitUntil("/readyz answers 200", readyInterval, func() bool { return r.nodes.CheckReadiness(r.ctx, r.targetNodeID) == nil })
-	r.addUpperTarget("ready_seconds", time.Since(start).Seconds(), 10)
+	r.addUpperTarget("ready_seconds", time.Since(start).Seconds(), limitSeconds)
 }
 
-// visitFiles opens each regular file under directory for reading and writing.
+// visitFiles opens each regular file under directory for reading and writing, unless a running node deletes it first.
 func visitFiles(directory string, visit func(*os.File) error) error {
 	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.Type().IsRegular() {
-			return err
+		var file *os.File
+		if err == nil && entry.Type().IsRegular() {
+			file, err = os.OpenFile(path, os.O_RDWR, 0)
 		}
-		file, err := os.OpenFile(path, os.O_RDWR, 0)
-		if err != nil {
-			return err
+		if file != nil {
+			return errors.Join(visit(file), file.Close())
+		} else if errors.Is(err, fs.ErrNotExist) && path != directory {
+			return nil
 		}
-		return errors.Join(visit(file), file.Close())
+		return err
 	})
 }
 

@@ -39,6 +39,7 @@ var rebuildArguments = []string{"--records=1", "--record-size=1000"}
 var scenarios = []scenario{
 	{"held-flush", "the busiest shard cannot flush, a follower is down, most shards are nearly idle", runHeldFlush, []string{"--duration=10m", "--baseline=30s", "--keys=0"}},
 	{"restart", "SIGKILL with a full replay budget, restart with a cold page cache", runRestart, []string{"--duration=30s"}},
+	{"rejoin", "a follower is down for --duration, and catches up from logs outside the page cache", runRejoin, []string{"--duration=2m", "--node=5"}},
 	{"large-data", "tables of --node-mib outside the page cache, SIGKILL of the leader, and its restart", runLargeData, []string{"--workload=keyed", "--retention=24h", "--duration=1m"}},
 	{"wiped-disk", "a node returns with an empty disk", newRebuild(wipeDisk), rebuildArguments},
 	{"old-disk", "a node returns with an earlier copy of its disk", newRebuild(rollBackDisk), rebuildArguments},

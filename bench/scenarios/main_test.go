@@ -19,6 +19,7 @@ func TestRunScenario_VerifiesAnswersAndRecovers(t *testing.T) {
 		"failed-sync": "exits_after_failed_sync",
 		"held-flush":  "replay_bytes",
 		"large-data":  "error_count",
+		"rejoin":      "snapshot_count",
 		"old-disk":    "store_replaced",
 	} {
 		t.Run(name, func(t *testing.T) {
