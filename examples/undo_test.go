@@ -14,10 +14,10 @@ import (
 )
 
 // waitForRestorePoint returns the time of a restore point that has all earlier writes.
-func (b bank) waitForRestorePoint(archivePath, marker string) string {
+func (b bank) waitForRestorePoint(archivePath, marker string, exportFlags ...string) string {
 	b.RequireSuccess("put", "marker", marker)
 	devtest.WaitUntil(b.t, "the archive has the marker", func() bool {
-		output, _, err := b.RunCommand("export", "-", "--source", archivePath, "--prefix", "marker")
+		output, _, err := b.RunCommand(append([]string{"export", "-", "--source", archivePath, "--prefix", "marker"}, exportFlags...)...)
 		return err == nil && strings.Contains(output, marker)
 	})
 	return time.Now().Format(time.RFC3339Nano)

@@ -43,7 +43,7 @@ func runCommand(isApplied bool, counters string, paths []string) error {
 		if err != nil {
 			return err
 		}
-		store, err := client.New(context.Background(), client.Config{Endpoints: strings.Split(cmp.Or(os.Getenv("ONELOG_ENDPOINTS"), "127.0.0.1:7401"), ",")})
+		store, err := connectStore(timeout)
 		if err != nil {
 			return err
 		}

@@ -1,10 +1,8 @@
 package recovery_test
 
 import (
-	"bytes"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -161,12 +159,10 @@ const (
 )
 
 func newOperator(t *testing.T, c *clustertest.Cluster) *operator {
-	page, err := os.ReadFile("../../docs/operate/reconcile.md")
+	const path = "../../docs/operate/reconcile.md"
+	page, err := os.ReadFile(path)
 	require.NoError(t, err)
-	o := &operator{t: t, cluster: c, directory: t.TempDir()}
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(page, -1) {
-		o.commands = append(o.commands, string(block[1]))
-	}
+	o := &operator{t: t, cluster: c, directory: t.TempDir(), commands: clustertest.ReadCodeBlocks(t, path, "sh")}
 	require.Len(t, o.commands, commandCount)
 	match := regexp.MustCompile(`"ttl": "(\w+)"`).FindSubmatch(page)
 	require.NotNil(t, match)
@@ -175,14 +171,7 @@ func newOperator(t *testing.T, c *clustertest.Cluster) *operator {
 }
 
 func (o *operator) runCommand(index int, variables ...string) string {
-	function := fmt.Sprintf(`onelog() { "$BINARY" "$@" --timeout %s; }; `, devtest.GetTimeout(o.t))
-	command := exec.CommandContext(o.t.Context(), "bash", "-o", "pipefail", "-c", function+o.commands[index])
-	var diagnostics bytes.Buffer
-	command.Dir, command.Stderr = o.directory, &diagnostics
-	command.Env = slices.Concat(os.Environ(), variables, []string{"BINARY=" + devtest.BuildBinary(o.t), "ONELOG_ENDPOINTS=" + strings.Join(o.cluster.Endpoints, ",")})
-	output, err := command.Output()
-	require.NoError(o.t, err, "%s%v\n%s", o.commands[index], variables, &diagnostics)
-	return string(output)
+	return o.cluster.RequireScript(o.directory, o.commands[index], variables...)
 }
 
 func (o *operator) readNumber(index int, variables ...string) int {
