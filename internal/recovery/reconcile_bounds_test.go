@@ -14,15 +14,18 @@ import (
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 )
 
-const boundedDebit = `{"increment": {"key": "ACCOUNT/balance", "delta": -25, "min": 0}}`
+const (
+	shop         = "{shop:9}"
+	boundedDebit = `{"increment": {"key": "ACCOUNT/balance", "delta": -25, "min": 0}}`
+)
 
-func newPayment(id, home, homeOperations, participant, participantOperations string) payment {
-	return payment{id: id, accounts: [2]string{home, participant}, sides: [2]side{{operations: homeOperations}, {operations: participantOperations}}}
+func newPayment(id, home, homeOperations, shopOperations string) payment {
+	return payment{id: id, accounts: [2]string{home, shop}, sides: [2]side{{operations: homeOperations}, {operations: shopOperations}}}
 }
 
 // The sum is right in each of the wrong outcomes, so this checks each account. The backup lacks all payments.
 func TestReconcilePage_KeepsBoundsAndEndsEachHoldOnce(t *testing.T) {
-	const spender, voider, buyer, lateBuyer, shop = "{acct:1}", "{acct:2}", "{acct:3}", "{acct:4}", "{shop:9}"
+	const spender, voider, buyer, lateBuyer = "{acct:1}", "{acct:2}", "{acct:3}", "{acct:4}"
 	const originalTTL = "1s"
 	source := clustertest.Start(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ShardCount: 4})
 	for account, operations := range map[string]string{spender: credit, voider: putHold, buyer: credit, lateBuyer: credit} {
@@ -35,18 +38,18 @@ func TestReconcilePage_KeepsBoundsAndEndsEachHoldOnce(t *testing.T) {
 	o, store := newOperator(t, c), c.NewClient()
 
 	authorize := func(account, ttl string) payment {
-		return newPayment("authorize/"+account, account, strings.Replace(newHold.operations, "1h", ttl, 1), shop, order.operations)
+		return newPayment("authorize/"+account, account, strings.Replace(newHold.operations, "1h", ttl, 1), order.operations)
 	}
 	acknowledged := []payment{
-		newPayment("transfer/1", spender, debit, shop, credit),
-		newPayment("void/1", voider, deleteHold+","+credit, shop, order.operations),
+		newPayment("transfer/1", spender, debit, credit),
+		newPayment("void/1", voider, deleteHold+","+credit, order.operations),
 		authorize(buyer, o.holdTTL),
 		// This hold had expired before the loss.
 		authorize(lateBuyer, "1ms"),
-		newPayment("capture/1", buyer, deleteHold, shop, credit),
+		newPayment("capture/1", buyer, deleteHold, credit),
 	}
 	// The lost payments would have declined these.
-	unknown := []payment{newPayment("transfer/2", spender, boundedDebit, shop, credit), newPayment("capture/2", voider, deleteHold, shop, credit)}
+	unknown := []payment{newPayment("transfer/2", spender, boundedDebit, credit), newPayment("capture/2", voider, deleteHold, credit)}
 
 	require.Empty(t, o.saveParts(0))
 	o.runCommand(endParts)
