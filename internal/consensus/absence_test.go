@@ -5,8 +5,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/dorellpay/onelog/internal/wire"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // newGroupWithDownNodes returns a group that node 1 leads.
@@ -189,4 +192,16 @@ func TestMarker_WithoutHandshakesIsReplacedByAComparison(t *testing.T) {
 	}
 	require.True(t, r.IsActive())
 	require.False(t, r.IsDiskCurrent())
+}
+
+// A result that is too high would keep the marker of a repaired log whose next change another process has stored.
+func TestPreviousVersion_IsLowerOnlyForAChange(t *testing.T) {
+	for polledVersion, expectedVersion := range map[uint64]uint64{0: 4, 4: 4, 5: 5} {
+		context, err := (&nodev1.Membership{Version: 5, PolledVersion: polledVersion}).MarshalVT()
+		require.NoError(t, err)
+		data, err := proto.Marshal(&raftpb.ConfChange{Context: context})
+		require.NoError(t, err)
+		require.Equal(t, expectedVersion, GetPreviousVersion(&raftpb.Entry{Data: data}), "PolledVersion %d", polledVersion)
+	}
+	require.Zero(t, GetPreviousVersion(&raftpb.Entry{Data: []byte{0xff}}))
 }
