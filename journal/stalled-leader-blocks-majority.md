@@ -32,6 +32,12 @@ and returns to the preferred node only if that loses none. A voter without a lea
 
 The transfer still needs a target with the leader's whole log, because that message bypasses the [floor](comparison-waits.md) of a replica that has compared.
 
+## Shared compaction debt
+
+A throttled leader stays if its followers' compactions are behind too, because the same load would throttle them. At first that also held while its entries did not commit.
+An independent check by a model showed the outage again in the simulation: with debt on all nodes, one follower down, a cut link and the leader's disk hung, no shard took writes during the 14 s of the faults.
+The exception now applies only while no entry waits for a commit. `TestCompactionDebt_KeepsNoLeaderWhoseDiskHangs` fails without that.
+
 ## Mixed releases
 
 The reports use fields that `992f56b7` ignores, so they need no format version. A follower of that release is assumed to reach all voters, unless the shard lacks space. On real processes, with two and with four followers of

@@ -26,6 +26,8 @@ const (
 //   - A leader that is not stalled sends no message for it.
 type stall struct {
 	ticks int
+	// lacksCommit is set while entries wait for a commit. Compaction debt only makes a leader refuse writes, so it is then not the cause.
+	lacksCommit bool
 	// awaitedRound is 0 while no follower reaches an idle majority. roundCount counts the rounds that such a majority has confirmed.
 	awaitedRound uint64
 	roundCount   int
@@ -37,17 +39,17 @@ func (s *stall) isProven() bool { return s.roundCount >= maxStalledRoundCount }
 // tickStall precedes the update of tickLastIndex. It may end the leadership.
 func (g *Group) tickStall() (busy bool) {
 	l, s := g.leader, &g.leader.stall
-	lacksCommit := g.hardState.Commit == l.tickCommit && l.tickCommit < l.tickLastIndex
+	s.lacksCommit = g.hardState.Commit == l.tickCommit && l.tickCommit < l.tickLastIndex
 	l.tickCommit = g.hardState.Commit
 	// tickTransfer handles a throttled leader whose followers could commit without it.
-	if !lacksCommit && !g.space.lacksSpace && (!g.IsThrottled() || g.hasUnthrottledFollowerMajority()) {
+	if !s.lacksCommit && !g.space.lacksSpace && (!g.IsThrottled() || g.hasUnthrottledFollowerMajority()) {
 		*s = stall{}
 		return false
 	}
 	if s.ticks++; s.ticks%stallCheckTicks == 0 {
 		g.checkStall()
 	}
-	return lacksCommit || s.awaitedRound != 0
+	return s.lacksCommit || s.awaitedRound != 0
 }
 
 func (g *Group) checkStall() {
@@ -106,7 +108,8 @@ func (g *Group) reachesIdleMajority(follower *member, round uint64) bool {
 func (g *Group) isIdleVoter(voter *member, round uint64) bool {
 	isCatchingUp := voter.receivesSnapshot || voter.Next <= g.log.truncatedIndex || voter.Match != voter.checkedMatch && voter.Match < g.hardState.Commit
 	lacksSpace := g.space.lacksSpace && voter.link.GetFlags()&transport.FlagLowOnSpace != 0
-	return voter.confirmedRound >= round && !voter.throttled && !isCatchingUp && !lacksSpace && !g.sharesCompactionDebt(voter)
+	return voter.confirmedRound >= round && !voter.throttled && !isCatchingUp && !lacksSpace &&
+		(g.leader.stall.lacksCommit || !g.sharesCompactionDebt(voter))
 }
 
 // resignStalledLeadership follows a transfer that has failed. Unlike resignLeadership, it does not wait for the disk.

@@ -40,6 +40,11 @@ var admissionMutations = []mutation{
 		tests:        []testName{{"internal/testkit/sim", "TestHealthyMajority_TakesWritesUnderAnyFaultsOfTheOthers"}},
 	},
 	{
+		name:         "compaction_debt_keeps_leader_without_commits",
+		replacements: []replacement{{"internal/consensus/resign.go", "g.leader.stall.lacksCommit || ", ""}},
+		tests:        []testName{{"internal/testkit/sim", "TestCompactionDebt_KeepsNoLeaderWhoseDiskHangs"}},
+	},
+	{
 		name:         "stalled_leader_counts_throttled_voters",
 		replacements: []replacement{{"internal/consensus/resign.go", " && !voter.throttled", ""}},
 		tests:        []testName{{"internal/testkit/sim", "TestStalledLeader_StaysIfNoOtherCouldCommit"}},

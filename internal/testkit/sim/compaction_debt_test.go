@@ -83,3 +83,21 @@ func TestCompactionDebt_OfAllNodesMovesFewLeaders(t *testing.T) {
 		require.Less(s.t, s.sumCounter("leadership_transfers")-transferCount, uint64(s.options.shardCount), "transfers")
 	})
 }
+
+// Without the leader's disk its entries do not commit, which is no effect of the load that all nodes share.
+func TestCompactionDebt_KeepsNoLeaderWhoseDiskHangs(t *testing.T) {
+	runWithSlowCompactions(t, 8, time.Minute, func(s *simulation) {
+		leader := s.waitUntilBalanced().leaders[testedShard]
+		followers := s.getOtherNodes(leader)
+		s.writeRandomValues(math.MaxInt64, time.Now().Add(15*time.Second), true, 20*time.Millisecond, time.Second)
+		// The bulk load stops when the first node is behind.
+		s.writeRandomValues(512<<10, time.Now().Add(15*time.Second), false, 50*time.Millisecond, time.Second)
+		outage := s.measureWriteOutage(func() {
+			followers[0].crashProcess(simdisk.ProcessCrash)
+			s.fabric.Partition(getHosts(leader), getHosts(followers[1]))
+			leader.stallDisk(minorityFaultDuration, isAnyFile)
+			time.Sleep(minorityFaultDuration)
+		})
+		require.LessOrEqual(s.t, outage, writeOutageLimit)
+	})
+}
