@@ -7,12 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"time"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/rpc"
@@ -23,8 +18,9 @@ const (
 	// feedSilenceTimeout bounds the wait for a byte of a batch. A node sends one every second, and the first within 8 s.
 	feedSilenceTimeout, firstBatchTimeout = 5 * time.Second, 10 * time.Second
 	minFeedBackoff, maxFeedBackoff        = 20 * time.Millisecond, 2 * time.Second
-	// maxQueuedBatchCount batches are decoded while the caller handles an earlier one.
-	maxQueuedBatchCount = 4
+	// maxQueuedBatchCount batches are decoded while the caller handles an earlier one. They leave room in the window, so a
+	// node that waits for an acknowledgement does not count as silent.
+	maxQueuedBatchCount = rpc.FeedWindow / 2
 )
 
 var (
@@ -35,9 +31,8 @@ var (
 )
 
 // permanentFeedErrors are the failures that another node would repeat.
-var permanentFeedErrors = map[codes.Code]error{
-	codes.InvalidArgument: ErrInvalid, codes.PermissionDenied: ErrPermissionDenied,
-	codes.OutOfRange: ErrCursorExpired, codes.FailedPrecondition: ErrHistoryChanged,
+var permanentFeedErrors = map[string]error{
+	"invalid": ErrInvalid, "permission_denied": ErrPermissionDenied, "cursor_expired": ErrCursorExpired, "history_changed": ErrHistoryChanged,
 }
 
 // FeedOptions select the changes of [Client.ReadChanges]. The zero value is all changes from now on.
@@ -55,14 +50,15 @@ type FeedOptions struct {
 }
 
 // ReadChanges passes handle every committed change once, in order per partition key, and at least one batch per second
-// while a node answers. Without a cursor or a snapshot, it has every write that begins after the first call of handle. To apply each change exactly once, store a batch's cursor atomically with its effects.
+// while a node answers. A slow handle gets larger batches and fewer cuts.
+// Without a cursor or a snapshot, it has every write that begins after the first call of handle. To apply each change exactly once, store a batch's cursor atomically with its effects.
 //
 // It continues through any failure of nodes, and returns only the error of handle or ctx, or one that matches
 // [ErrCursorExpired], [ErrHistoryChanged], [ErrPermissionDenied] or [ErrInvalid].
 func (c *Client) ReadChanges(ctx context.Context, options FeedOptions, handle func(*onelogv1.ChangeBatch) error) error {
 	request := &onelogv1.ChangesRequest{
 		Prefix: []byte(options.Prefix), Cursor: options.Cursor, FromSnapshot: options.FromSnapshot,
-		ConsumerIndex: options.ConsumerIndex, ConsumerCount: options.ConsumerCount,
+		ConsumerIndex: options.ConsumerIndex, ConsumerCount: options.ConsumerCount, SendsAcknowledgements: true,
 	}
 	for turn, backoff := rand.Uint32()/2, minFeedBackoff; ; turn, backoff = turn+1, min(2*backoff, maxFeedBackoff) {
 		addresses := slices.Compact(slices.Sorted(slices.Values(append(c.router.GetAddresses(), c.endpoints...))))
@@ -76,15 +72,15 @@ func (c *Client) ReadChanges(ctx context.Context, options FeedOptions, handle fu
 			handleErr = handle(batch)
 			return handleErr
 		})
-		switch cause := permanentFeedErrors[status.Code(err)]; {
+		switch failure, isFailure := errors.AsType[*feedError](err); {
 		case handleErr != nil:
 			return handleErr
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case cause != nil:
-			return fmt.Errorf("%w: %s", cause, status.Convert(err).Message())
+		case isFailure && permanentFeedErrors[failure.Code] != nil:
+			return fmt.Errorf("%w: %s", permanentFeedErrors[failure.Code], failure.Message)
 		case options.OnRetry != nil:
-			options.OnRetry(fmt.Errorf("%s: %s", address, status.Convert(err).Message()))
+			options.OnRetry(fmt.Errorf("%s: %w", address, err))
 		}
 		if err := clock.Sleep(ctx, backoff/2+rand.N(backoff/2)); err != nil {
 			return err
@@ -92,42 +88,59 @@ func (c *Client) ReadChanges(ctx context.Context, options FeedOptions, handle fu
 	}
 }
 
+// readNodeChanges returns a *feedError for the node's failure.
 func (c *Client) readNodeChanges(ctx context.Context, address string, request *onelogv1.ChangesRequest, handle func(*onelogv1.ChangeBatch) error) error {
-	var silence silenceTimer
-	dialer := c.dialer
-	dialer.Network = observedNetwork{dialer.Network, &silence}
-	connection, err := dialer.Dial(address)
-	if err != nil {
-		return err
-	}
-	defer connection.Close()
-	ctx, cancel := context.WithCancelCause(metadata.AppendToOutgoingContext(ctx, rpc.ClusterIDHeader, strconv.FormatUint(c.finder.ClusterID, 10)))
+	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
+	var silence silenceTimer
+	expire := func() { cancel(errors.New("the node has sent no batch in time")) }
+	silence.start(firstBatchTimeout, expire)
+	defer silence.stop()
+	dialer := c.dialer
+	dialer.Network, dialer.IsFeed = observedNetwork{dialer.Network, &silence}, true
+	stream, err := dialer.OpenFramedStream(ctx, address, c.finder.ClusterID)
+	if err == nil {
+		frame := make([]byte, rpc.FrameHeaderSize+request.SizeVT())
+		_, err = request.MarshalToSizedBufferVT(frame[rpc.FrameHeaderSize:])
+		err = cmp.Or(err, stream.SendFrame(frame))
+	}
+	if err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
 	batches := make(chan *onelogv1.ChangeBatch, maxQueuedBatchCount)
 	var receiveErr error
 	go func() {
 		defer close(batches)
-		expire := func() { cancel(errors.New("the node has sent no batch in time")) }
-		silence.start(firstBatchTimeout, expire)
-		defer silence.stop()
-		stream, err := onelogv1.NewFeedClient(connection).ReadChanges(ctx, request)
-		for err == nil {
+		for {
 			batch := onelogv1.ChangeBatchFromVTPool()
-			if err = stream.RecvMsg(batch); err == nil {
-				silence.stop()
-				batches <- batch
-				silence.start(feedSilenceTimeout, expire)
+			receiveErr = stream.ReceiveMessage(batch)
+			if silence.stop(); receiveErr != nil {
+				return
+			} else if batch.Failure != nil {
+				receiveErr = &feedError{batch.Failure}
+				return
 			}
+			batches <- batch
+			silence.start(feedSilenceTimeout, expire)
 		}
-		receiveErr = err
 	}()
 	for batch := range batches {
 		if ctx.Err() != nil {
 			continue
 		}
+		needsAcknowledgement := batch.NeedsAcknowledgement
+		batch.NeedsAcknowledgement = false
 		if err := handle(batch); err != nil {
 			cancel(err)
+		} else if needsAcknowledgement {
+			// ReceiveMessage reports a failure of the connection.
+			_ = stream.SendFrame(make([]byte, rpc.FrameHeaderSize))
 		}
 	}
 	return cmp.Or(context.Cause(ctx), receiveErr)
 }
+
+// feedError is the last batch of a node.
+type feedError struct{ *onelogv1.FeedFailure }
+
+func (e *feedError) Error() string { return e.Message }

@@ -28,7 +28,7 @@ const (
 	startTimeout = 8 * time.Second
 	// outageTimeout ends a feed that cannot read a shard. This node may be the one that is cut off, and its heartbeats would hide that.
 	outageTimeout = 10 * time.Second
-	// A position is released one to two releaseIntervals after it was sent, so that several calls of RetainLog name it or an earlier one.
+	// A position is released one to two releaseIntervals after it was delivered, so that several calls of RetainLog name it or an earlier one.
 	releaseInterval = 5 * time.Second
 )
 
@@ -39,6 +39,8 @@ type Consumer struct {
 	MayRead func(key []byte) bool
 	// Send is not called concurrently, and its error ends the feed. Serve reuses the batch afterwards, and Replay does not.
 	Send func(*onelogv1.ChangeBatch) error
+	// ReceiveAcknowledgement, unless nil, waits until the consumer has processed one more batch. Its error ends the feed.
+	ReceiveAcknowledgement func() error
 }
 
 // stream is one feed. A node keeps nothing of it but this, so a consumer can continue on any node.
@@ -51,8 +53,10 @@ type Consumer struct {
 //   - An entry that cannot be read ends the feed with a Failure. None is skipped.
 type stream struct {
 	consumer Consumer
+	// send may join a batch with isMergeable to its neighbors.
+	send func(batch *onelogv1.ChangeBatch, isMergeable bool) error
 
-	// mutex guards the remaining fields, and is held during Send.
+	// mutex guards the remaining fields, and is held during send.
 	mutex    channelMutex
 	cursor   cursor
 	builder  batchBuilder
@@ -83,6 +87,7 @@ func newStream(consumer Consumer, clusterID uint64, shardCount uint32) (*stream,
 	}
 	s := &stream{
 		consumer: consumer, mutex: make(channelMutex, 1), builder: batchBuilder{prefix: request.Prefix, mayRead: consumer.MayRead},
+		send: func(batch *onelogv1.ChangeBatch, _ bool) error { return consumer.Send(batch) },
 		cursor: cursor{
 			clusterID: clusterID, consumerID: rand.Uint64(), shardCount: shardCount, firstShardID: firstShardID,
 			shards: make([]shardCursor, endShardID-firstShardID),
@@ -97,13 +102,13 @@ func newStream(consumer Consumer, clusterID uint64, shardCount uint32) (*stream,
 // Serve sends the consumer's feed until ctx ends or it fails. A *Failure is what a repeat would not cure, or names the reason to repeat.
 func Serve(ctx context.Context, client *cluster.Client, consumer Consumer) error {
 	topology := client.GetTopology()
-	output := startSender(consumer.Send)
-	defer output.close()
-	consumer.Send = output.queueBatch
 	s, err := newStream(consumer, topology.ClusterId, uint32(len(topology.Shards)-1))
 	if err != nil {
 		return err
 	}
+	output := startSender(consumer)
+	defer output.close()
+	s.send = output.queueBatch
 	var firstCut *cluster.Cut
 	if consumer.Request.Cursor == "" && !consumer.Request.FromSnapshot {
 		startCtx, cancel := context.WithTimeout(ctx, startTimeout)
@@ -113,7 +118,7 @@ func Serve(ctx context.Context, client *cluster.Client, consumer Consumer) error
 		}
 		s.moveToCut(firstCut.Positions)
 	}
-	if err := s.sendBatch(nil, firstCut); err != nil {
+	if err := s.sendWithCursor(nil, firstCut, false); err != nil {
 		return err
 	}
 	reader := logreader.Open(ctx, client, logreader.Options{
@@ -127,7 +132,7 @@ func Serve(ctx context.Context, client *cluster.Client, consumer Consumer) error
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return s.copySnapshots(ctx, client, reader) })
 	group.Go(func() error { return s.copyEntries(ctx, reader) })
-	group.Go(func() error { return s.sendHeartbeats(ctx, reader) })
+	group.Go(func() error { return s.sendHeartbeats(ctx, reader, output) })
 	return group.Wait()
 }
 
@@ -195,6 +200,10 @@ func (s *stream) sendEntries(batch *logreader.Batch) (err error) {
 
 // sendBatch takes a batch with change sets, a cut or neither. The caller holds the mutex.
 func (s *stream) sendBatch(batch *onelogv1.ChangeBatch, cut *cluster.Cut) error {
+	return s.sendWithCursor(batch, cut, true)
+}
+
+func (s *stream) sendWithCursor(batch *onelogv1.ChangeBatch, cut *cluster.Cut, isMergeable bool) error {
 	if s.failure != nil {
 		return s.failure
 	}
@@ -205,12 +214,12 @@ func (s *stream) sendBatch(batch *onelogv1.ChangeBatch, cut *cluster.Cut) error 
 	if cut != nil {
 		batch.Cut = &onelogv1.Cut{TimeMs: cut.ClusterTimeMs}
 	}
-	s.sendTime, s.failure = time.Now(), s.consumer.Send(batch)
+	s.sendTime, s.failure = time.Now(), s.send(batch, isMergeable)
 	return s.failure
 }
 
 // sendHeartbeats also advances the retention.
-func (s *stream) sendHeartbeats(ctx context.Context, reader *logreader.Reader) (err error) {
+func (s *stream) sendHeartbeats(ctx context.Context, reader *logreader.Reader, output *sender) (err error) {
 	var earlierPositions []*nodev1.CutPosition
 	for releaseTime := time.Now(); err == nil; {
 		if err = clock.Sleep(ctx, heartbeatInterval); err != nil {
@@ -222,7 +231,7 @@ func (s *stream) sendHeartbeats(ctx context.Context, reader *logreader.Reader) (
 		}
 		if time.Since(releaseTime) >= releaseInterval {
 			reader.ReleaseEntries(earlierPositions)
-			earlierPositions, releaseTime = s.cursor.listPositions(), time.Now()
+			earlierPositions, releaseTime = output.listDeliveredPositions(), time.Now()
 		}
 		s.mutex.Unlock()
 	}

@@ -141,5 +141,6 @@ func (c *snapshotCopier) sendRecords(isComplete bool) error {
 	if shard.isInSnapshot, shard.lastKey = true, c.lastKey; isComplete {
 		shard.isInSnapshot, shard.lastKey = false, nil
 	}
-	return c.sendBatch(c.pending.takeBatch(), nil)
+	// A merge would put the shard's first cursor after some of its changes.
+	return c.sendWithCursor(c.pending.takeBatch(), nil, false)
 }

@@ -20,13 +20,28 @@ func LimitRetransmissions(connection net.Conn, timeout time.Duration) {
 	setOption(connection, unix.TCP_USER_TIMEOUT, int(timeout.Milliseconds()))
 }
 
-// setOption does nothing unless connection is an open Socket.
+// GetUnreachableDuration returns the time since the last acknowledgement if the kernel is repeating a segment or a window
+// probe, and otherwise 0. Unlike LimitRetransmissions, it does not count a peer that only reads slowly.
+func GetUnreachableDuration(connection net.Conn) (duration time.Duration) {
+	controlSocket(connection, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil && (info.Retransmits > 0 || info.Probes > 1) {
+			duration = time.Duration(info.Last_ack_recv) * time.Millisecond
+		}
+	})
+	return duration
+}
+
 func setOption(connection net.Conn, option, value int) {
+	controlSocket(connection, func(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, option, value) })
+}
+
+// controlSocket does nothing unless connection is an open Socket.
+func controlSocket(connection net.Conn, control func(fd int)) {
 	socket := FindSocket(connection)
 	if socket == nil {
 		return
 	}
 	if raw, err := socket.Conn.(syscall.Conn).SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, option, value) })
+		_ = raw.Control(func(fd uintptr) { control(int(fd)) })
 	}
 }

@@ -32,6 +32,8 @@ const (
 	FrameHeaderSize = 4
 	// FinalFrameFlag marks the last frame of one direction. A node's holds an error text, or nothing.
 	FinalFrameFlag = 1 << 31
+	// FeedWindow is the most unacknowledged batches of a feed.
+	FeedWindow = 8
 )
 
 // Preamble is what a client sends before its first frame.
@@ -39,7 +41,7 @@ type Preamble struct {
 	ClusterID uint64
 	Caller    Process
 	Class     request.Class
-	// IsFeed is set by ReadPreamble after FeedMagic.
+	// IsFeed stands for FeedMagic.
 	IsFeed bool
 	// IsMesh stands for meshMagic.
 	IsMesh bool
@@ -53,6 +55,8 @@ func (p Preamble) encodePreamble() []byte {
 	magic := FramedMagic
 	if p.IsMesh {
 		magic = meshMagic
+	} else if p.IsFeed {
+		magic = FeedMagic
 	}
 	encoded := binary.LittleEndian.AppendUint64(append([]byte(magic), framedVersion), p.ClusterID)
 	return append(binary.LittleEndian.AppendUint16(encoded, uint16(len(caller))), caller...)
@@ -117,7 +121,7 @@ func (d Dialer) OpenFramedStream(ctx context.Context, address string, clusterID 
 		config.NextProtos = []string{"h2"}
 		connection = tls.Client(connection, config)
 	}
-	_, err = connection.Write(Preamble{ClusterID: clusterID, Caller: d.Caller, Class: d.Class, IsMesh: d.IsMesh}.encodePreamble())
+	_, err = connection.Write(Preamble{ClusterID: clusterID, Caller: d.Caller, Class: d.Class, IsMesh: d.IsMesh, IsFeed: d.IsFeed}.encodePreamble())
 	return &FramedStream{connection}, err
 }
 
@@ -138,19 +142,27 @@ func (s *FramedStream) CloseSend() error {
 
 // Recv implements RequestStream.
 func (s *FramedStream) Recv() (*onelogv1.ResponseBatch, error) {
-	var decoder FrameDecoder
 	batch := new(onelogv1.ResponseBatch)
+	return batch, s.ReceiveMessage(batch)
+}
+
+// ReceiveMessage decodes the next frame as FrameDecoder.DecodeBatch does.
+func (s *FramedStream) ReceiveMessage(message FrameMessage) error {
+	var decoder FrameDecoder
 	for input := make([]byte, FrameHeaderSize); ; input = make([]byte, cap(decoder.message)) {
 		_, err := io.ReadFull(s.connection, input)
 		if err != nil {
-			return nil, decoder.ConvertError(err)
+			return decoder.ConvertError(err)
 		}
-		_, isComplete, err := decoder.DecodeBatch(input, batch)
+		_, isComplete, err := decoder.DecodeBatch(input, message)
 		if isComplete || err != nil {
-			return batch, err
+			return err
 		}
 	}
 }
+
+// FrameMessage is the content of a node's frame.
+type FrameMessage interface{ UnmarshalVTUnsafe([]byte) error }
 
 // FrameDecoder decodes a node's frames from input of any size.
 type FrameDecoder struct {
@@ -163,7 +175,7 @@ type FrameDecoder struct {
 
 // DecodeBatch consumes input up to the end of one frame, but no incomplete header. It decodes a complete frame into
 // batch, which must be empty. A final frame is returned as its error text, or as io.EOF.
-func (d *FrameDecoder) DecodeBatch(input []byte, batch *onelogv1.ResponseBatch) (consumedSize int, isComplete bool, err error) {
+func (d *FrameDecoder) DecodeBatch(input []byte, batch FrameMessage) (consumedSize int, isComplete bool, err error) {
 	if d.message == nil {
 		if len(input) < FrameHeaderSize {
 			return 0, false, nil

@@ -51,6 +51,8 @@ type Dialer struct {
 	Class request.Class
 	// IsMesh opens a connection of package mesh instead of a stream. It needs a Caller.
 	IsMesh bool
+	// IsFeed opens the connection of one change feed instead.
+	IsFeed bool
 }
 
 // Dial returns a new connection to address, which connects on first use and

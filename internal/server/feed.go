@@ -14,6 +14,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/feed"
+	"github.com/dorellpay/onelog/internal/network"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/server/security"
@@ -50,6 +51,8 @@ type feedCall struct {
 	// receive returns the request, or an error that describes its fault.
 	receive func() (*onelogv1.ChangesRequest, error)
 	send    func(*onelogv1.ChangeBatch) error
+	// receiveAcknowledgement is nil except in the framed protocol.
+	receiveAcknowledgement func() error
 }
 
 // serveFeed returns why the feed has ended.
@@ -87,10 +90,19 @@ func (s *Server) runFeed(ctx context.Context, call feedCall) *feed.Failure {
 	if failure != nil {
 		return failure
 	}
-	consumer.Send = func(batch *onelogv1.ChangeBatch) error {
+	runTransfer := func(transfer func() error) error {
+		// The socket's buffer would take the small batches of an unreachable consumer for many minutes.
+		if duration := network.GetUnreachableDuration(call.connection.Conn); duration >= feedSendTimeout {
+			call.connection.closeStalled()
+			return fmt.Errorf("the consumer has been unreachable for %s", duration)
+		}
 		timer.Reset(feedSendTimeout)
 		defer timer.Stop()
-		return call.send(batch)
+		return transfer()
+	}
+	consumer.Send = func(batch *onelogv1.ChangeBatch) error { return runTransfer(func() error { return call.send(batch) }) }
+	if message.SendsAcknowledgements && call.receiveAcknowledgement != nil {
+		consumer.ReceiveAcknowledgement = func() error { return runTransfer(call.receiveAcknowledgement) }
 	}
 	topology := s.config.Node.LoadTopology()
 	if topology == nil {
@@ -163,18 +175,54 @@ func (s *Server) serveFramedFeed(secured net.Conn, principal *security.Principal
 		defer s.removeFramedConnection()
 		defer secured.Close()
 		defer context.AfterFunc(s.draining, func() { _ = secured.SetDeadline(time.Now()) })()
-		failure := s.serveFeed(context.Background(), feedCall{
+		ctx, cancel := context.WithCancelCause(context.Background())
+		defer cancel(nil)
+		var acknowledgements chan struct{}
+		failure := s.serveFeed(ctx, feedCall{
 			connection: secured.LocalAddr().(connectionAddress).connection, principal: principal, certificate: certificate, send: sendBatch,
-			receive: func() (*onelogv1.ChangesRequest, error) { return readFeedRequest(secured) },
+			receive: func() (*onelogv1.ChangesRequest, error) {
+				message, err := readFeedRequest(secured)
+				if err == nil && message.SendsAcknowledgements {
+					acknowledgements = make(chan struct{}, rpc.FeedWindow)
+					go func() {
+						defer close(acknowledgements)
+						cancel(readFeedAcknowledgements(secured, acknowledgements))
+					}()
+				}
+				return message, err
+			},
+			receiveAcknowledgement: func() error {
+				<-acknowledgements
+				return context.Cause(ctx)
+			},
 		})
 		if s.draining.Err() == nil {
 			_ = secured.SetDeadline(time.Now().Add(refusalTimeout))
 			_ = sendBatch(&onelogv1.ChangeBatch{Failure: &onelogv1.FeedFailure{Code: failure.Code, Message: failure.Message}})
 			// Closing with unread input would reset the connection, and discard the failure.
+			if acknowledgements != nil {
+				<-ctx.Done()
+			}
 			_, _ = io.CopyN(io.Discard, secured, maxFeedRequestSize)
 		}
 	}()
 	return nil
+}
+
+// readFeedAcknowledgements always returns an error.
+func readFeedAcknowledgements(reader io.Reader, acknowledgements chan<- struct{}) error {
+	for header := make([]byte, rpc.FrameHeaderSize); ; {
+		if _, err := io.ReadFull(reader, header); err != nil {
+			return fmt.Errorf("read an acknowledgement: %w", err)
+		} else if size, isFinal := rpc.DecodeFrameHeader(header); size != 0 || isFinal {
+			return fmt.Errorf("an acknowledgement has the header %x, expected an empty frame", header)
+		}
+		select {
+		case acknowledgements <- struct{}{}:
+		default:
+			return errors.New("the consumer has sent more acknowledgements than it has received batches")
+		}
+	}
 }
 
 func readFeedRequest(reader io.Reader) (*onelogv1.ChangesRequest, error) {

@@ -4,8 +4,10 @@ package conformance_test
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/devcluster"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -116,5 +119,27 @@ func TestFeed_NamesAnErasureAndItsIdempotencyKey(t *testing.T) {
 		changeSets, _ := c.waitForBatches(t, 2)
 		require.Equal(t, current.name, string(changeSets[0].ErasedPartitionKey))
 		require.Equal(t, "close close "+key, fmt.Sprintf("%s %s %s", changeSets[0].IdempotencyKey, changeSets[1].IdempotencyKey, changeSets[1].Changes[0].Key))
+	})
+}
+
+// A library that sent no acknowledgements would get only one window per connection.
+func TestFeed_AcknowledgesEachBatch(t *testing.T) {
+	cluster := startFeedCluster(t)
+	runForEachLibrary(t, func(t *testing.T, current library) {
+		var hasPassedWindow atomic.Bool
+		startProxiedConsumer(t, current, newTarget(cluster), "", func(client io.Writer, node io.Reader, _ string) {
+			// The bytes are copied unchanged, because the Go client also discovers the cluster through this proxy, with gRPC.
+			batchCount, copied := 0, io.TeeReader(node, client)
+			copyFrames(io.Discard, copied, func(batch *onelogv1.ChangeBatch) bool {
+				if batch.NeedsAcknowledgement {
+					batchCount++
+				}
+				if batchCount > 2*rpc.FeedWindow {
+					hasPassedWindow.Store(true)
+				}
+				return true
+			})
+		})
+		devtest.WaitUntil(t, "one connection has had two windows of batches", hasPassedWindow.Load)
 	})
 }

@@ -1,5 +1,6 @@
 /** The change feed, which has a connection of its own. */
 
+import type { Socket } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { getBackoff } from "./connection.js";
@@ -103,6 +104,8 @@ class FeedReader implements ChangeFeed {
   readonly #closing = new AbortController();
   readonly #signal: AbortSignal;
   #frames: AsyncGenerator<Buffer, never> | undefined;
+  #socket: Socket | undefined;
+  #needsAcknowledgement = false;
   #lastRead: Promise<unknown> = Promise.resolve();
   #untried: string[] = [];
   #address = "";
@@ -114,7 +117,7 @@ class FeedReader implements ChangeFeed {
     if (typeof (cursor ?? "") !== "string") {
       throw new TypeError(`cursor has the type ${typeof cursor}, expected a string`);
     }
-    this.#request = feed.ChangesRequest.create({ ...options, prefix: encodeValue("prefix", prefix), cursor: cursor ?? "" });
+    this.#request = feed.ChangesRequest.create({ ...options, prefix: encodeValue("prefix", prefix), cursor: cursor ?? "", sendsAcknowledgements: true });
     // This refuses numbers that are out of range.
     feed.ChangesRequest.encode(this.#request);
     [this.#router, this.#timeoutMs, this.#userSignal] = [router, timeoutMs, signal];
@@ -158,6 +161,9 @@ class FeedReader implements ChangeFeed {
     for (;;) {
       this.#throwIfClosed();
       try {
+        if (this.#frames && this.#needsAcknowledgement && this.#socket?.writable) {
+          this.#socket.write(encodeFrame(new Uint8Array()));
+        }
         this.#frames ??= this.#connectNode();
         return this.#acceptBatch(feed.ChangeBatch.decode((await this.#frames.next()).value));
       } catch (error) {
@@ -180,10 +186,11 @@ class FeedReader implements ChangeFeed {
     this.#address = this.#untried.pop()!;
     const socket = dialNode(this.#address, this.#router.target.secureContext, FEED_MAGIC, this.#router.target.clusterId);
     socket.write(encodeFrame(feed.ChangesRequest.encode(this.#request).finish()));
+    this.#socket = socket;
     return readFrames(socket, Math.min(Math.max(this.#timeoutMs / 3, MIN_SILENCE_TIMEOUT_MS), MAX_SILENCE_TIMEOUT_MS), this.#signal);
   }
 
-  #acceptBatch({ changeSets, cursor, cut, failure }: feed.ChangeBatch): ChangeBatch {
+  #acceptBatch({ changeSets, cursor, cut, failure, needsAcknowledgement }: feed.ChangeBatch): ChangeBatch {
     if (failure) {
       const isTransient = failure.code === "unavailable" || failure.code === "overloaded";
       throw isTransient ? new Error(failure.message) : new NotAppliedError(failure.code, undefined, failure.message);
@@ -193,7 +200,7 @@ class FeedReader implements ChangeFeed {
     if (cut || cursor !== this.#request.cursor) {
       [this.#failureCount, this.#deadline] = [0, Infinity];
     }
-    this.#request.cursor = cursor;
+    [this.#request.cursor, this.#needsAcknowledgement] = [cursor, needsAcknowledgement];
     return batch;
   }
 }

@@ -73,9 +73,10 @@ async function executeRequest({ operations, scan, idempotency, consistency, time
   return response;
 }
 
-async function printChanges(request: feed.ChangesRequest): Promise<void> {
+async function printChanges({ prefix, cursor, fromSnapshot, consumerIndex, consumerCount }: feed.ChangesRequest): Promise<void> {
+  const options = { prefix: decodeText(prefix), cursor, fromSnapshot, consumerIndex, consumerCount };
   try {
-    for await (const { changeSets, cursor, cutTime } of client.readChanges({ ...request, prefix: decodeText(request.prefix) })) {
+    for await (const { changeSets, cursor, cutTime } of client.readChanges(options)) {
       printMessage(feed.ChangeBatch.encode(feed.ChangeBatch.create({
         cursor, cut: cutTime && { timeMs: convertDate(cutTime) },
         changeSets: changeSets.map((set) => ({

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/client"
@@ -52,5 +53,123 @@ func TestFeed_RetainsItsCursorOnReplicasThatAreNewerThanItsStart(t *testing.T) {
 		require.Equal(s.t, largeWriteCount, replica.ChangeCount)
 		leader.startProcess()
 		require.NoError(s.t, s.addNodes(recoveryTimeout, s.getEndpoints()...))
+	})
+}
+
+func TestFeed_BoundsTheLagOfAConsumerWithAConstantCostPerBatch(t *testing.T) {
+	for _, batchDuration := range []time.Duration{100 * time.Millisecond, 2 * time.Second} {
+		t.Run(batchDuration.String(), func(t *testing.T) {
+			options := newFeedOptions()
+			options.nodeCount = 3
+			runIdleCluster(t, options, func(s *simulation) {
+				s.createWorkload()
+				replica := s.readFirstCursor()
+				defer s.startTransfers()()
+				endTime, cutTime := time.Now().Add(30*time.Second+20*batchDuration), time.Now()
+				require.NoError(s.t, s.readFeedUntil(s.ctx, replica, client.FeedOptions{}, func(batch *onelogv1.ChangeBatch) bool {
+					if batch.Cut != nil {
+						cutTime = time.UnixMilli(int64(batch.Cut.TimeMs))
+						require.NoError(s.t, replica.CheckBalances())
+					}
+					// This is simulated time.
+					time.Sleep(batchDuration)
+					return time.Now().After(endTime)
+				}))
+				require.Less(s.t, time.Since(cutTime), 5*time.Second+15*batchDuration)
+			})
+		})
+	}
+}
+
+func TestFeed_RetainsTheCursorOfASlowConsumerFromItsAcknowledgement(t *testing.T) {
+	options := newFeedOptions()
+	options.nodeCount, options.shardCount = 3, 1
+	runIdleCluster(t, options, func(s *simulation) {
+		s.createWorkload()
+		// The prefix keeps the batches small, so the node sends the first of them within seconds.
+		replica, feedOptions, batchCount := s.readFirstCursor(), client.FeedOptions{Prefix: "absent"}, 0
+		require.NoError(s.t, s.readFeedUntil(s.ctx, replica, feedOptions, func(*onelogv1.ChangeBatch) bool {
+			for range 20 {
+				s.applyRequest(newPut(s.getKey(testedShard, "key"), "value"))
+				time.Sleep(time.Second)
+			}
+			time.Sleep(30 * time.Second)
+			batchCount++
+			return batchCount == 7
+		}))
+		s.writeLargeValues(s.getKey(testedShard, "large"))
+		require.NoError(s.t, s.readFeedUntilCut(replica, feedOptions))
+	})
+}
+
+func TestFeed_DisconnectsPausedConsumersOfAnIdleCluster(t *testing.T) {
+	options := newFeedOptions()
+	options.nodeCount, options.shardCount = 3, 1
+	runIdleCluster(t, options, func(s *simulation) {
+		s.createWorkload()
+		resumed, results := make(chan struct{}), make(chan error, 4*len(s.nodes))
+		for range cap(results) {
+			s.goroutines.Go(func() {
+				results <- s.readFeedUntil(s.ctx, feedtest.NewReplica(), client.FeedOptions{}, func(batch *onelogv1.ChangeBatch) bool {
+					<-resumed
+					return len(batch.ChangeSets) > 0
+				})
+			})
+		}
+		readNewFeed := func() error {
+			ctx, cancel := context.WithTimeout(s.ctx, 10*time.Second)
+			defer cancel()
+			return s.readFeedUntil(ctx, feedtest.NewReplica(), client.FeedOptions{}, hasCut)
+		}
+		time.Sleep(20 * time.Second)
+		assert.ErrorIs(s.t, readNewFeed(), context.DeadlineExceeded)
+		time.Sleep(50 * time.Second)
+		assert.NoError(s.t, readNewFeed())
+		close(resumed)
+		s.applyRequest(newPut(s.getKey(testedShard, "key"), "value"))
+		for range cap(results) {
+			require.NoError(s.t, <-results)
+		}
+	})
+}
+
+// The required behavior is that of TestFeed_BoundsTheLagOfAConsumerWithAConstantCostPerBatch.
+func TestExpectedFailure_SlowConsumerWithoutAcknowledgementsHasABoundedLag(t *testing.T) {
+	options := newFeedOptions()
+	options.nodeCount, options.shardCount = 3, 1
+	runIdleCluster(t, options, func(s *simulation) {
+		s.createWorkload()
+		ctx, cancel := context.WithCancel(s.ctx)
+		defer cancel()
+		batches, err := onelogv1.NewFeedClient(s.nodes[0].connection).ReadChanges(ctx, &onelogv1.ChangesRequest{})
+		require.NoError(s.t, err)
+		var cutTime time.Time
+		for range 60 {
+			batch, err := batches.Recv()
+			require.NoError(s.t, err)
+			if batch.Cut != nil {
+				cutTime = time.UnixMilli(int64(batch.Cut.TimeMs))
+			}
+			time.Sleep(2 * time.Second)
+		}
+		require.Greater(s.t, time.Since(cutTime), 50*time.Second)
+	})
+}
+
+// The required behavior is that the cursor stays valid for five minutes.
+func TestExpectedFailure_CursorOutlastsRebuildsOfAllReplicas(t *testing.T) {
+	options := newFeedOptions()
+	options.nodeCount, options.shardCount = 3, 1
+	runIdleCluster(t, options, func(s *simulation) {
+		s.createWorkload()
+		replica, startTime := s.readFirstCursor(), time.Now()
+		s.applyRequest(newPut(s.getKey(testedShard, "key"), "value"))
+		for _, machine := range s.nodes {
+			storeID := machine.requireStatus().Node.StoreId
+			s.swapDisks(createEmptyDisks(machine))
+			machine.waitUntilRebuilt(storeID)
+		}
+		require.ErrorIs(s.t, s.readFeedUntilCut(replica, client.FeedOptions{}), client.ErrCursorExpired)
+		require.Less(s.t, time.Since(startTime), 5*time.Minute)
 	})
 }

@@ -89,8 +89,10 @@ type ChangesRequest struct {
 	// consumer_count consumers share the shards, and this is the one with consumer_index, from 0. A count of 0 means 1.
 	ConsumerIndex uint32 `protobuf:"varint,4,opt,name=consumer_index,json=consumerIndex,proto3" json:"consumer_index,omitempty"`
 	ConsumerCount uint32 `protobuf:"varint,5,opt,name=consumer_count,json=consumerCount,proto3" json:"consumer_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only in the framed protocol: the caller follows needs_acknowledgement.
+	SendsAcknowledgements bool `protobuf:"varint,6,opt,name=sends_acknowledgements,json=sendsAcknowledgements,proto3" json:"sends_acknowledgements,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ChangesRequest) Reset() {
@@ -158,6 +160,13 @@ func (x *ChangesRequest) GetConsumerCount() uint32 {
 	return 0
 }
 
+func (x *ChangesRequest) GetSendsAcknowledgements() bool {
+	if x != nil {
+		return x.SendsAcknowledgements
+	}
+	return false
+}
+
 // ChangeBatch has change sets, a cut, or neither.
 type ChangeBatch struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -167,9 +176,11 @@ type ChangeBatch struct {
 	// The changes so far are exactly a state that the cluster had.
 	Cut *Cut `protobuf:"bytes,3,opt,name=cut,proto3" json:"cut,omitempty"`
 	// Only in the framed protocol, whose last batch has nothing else.
-	Failure       *FeedFailure `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Failure *FeedFailure `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	// Only in the framed protocol: the caller sends an empty frame once it has processed this batch.
+	NeedsAcknowledgement bool `protobuf:"varint,5,opt,name=needs_acknowledgement,json=needsAcknowledgement,proto3" json:"needs_acknowledgement,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ChangeBatch) Reset() {
@@ -228,6 +239,13 @@ func (x *ChangeBatch) GetFailure() *FeedFailure {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *ChangeBatch) GetNeedsAcknowledgement() bool {
+	if x != nil {
+		return x.NeedsAcknowledgement
+	}
+	return false
 }
 
 type Cut struct {
@@ -535,19 +553,21 @@ var File_onelog_v1_feed_proto protoreflect.FileDescriptor
 
 const file_onelog_v1_feed_proto_rawDesc = "" +
 	"\n" +
-	"\x14onelog/v1/feed.proto\x12\tonelog.v1\"\xb3\x01\n" +
+	"\x14onelog/v1/feed.proto\x12\tonelog.v1\"\xea\x01\n" +
 	"\x0eChangesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12#\n" +
 	"\rfrom_snapshot\x18\x03 \x01(\bR\ffromSnapshot\x12%\n" +
 	"\x0econsumer_index\x18\x04 \x01(\rR\rconsumerIndex\x12%\n" +
-	"\x0econsumer_count\x18\x05 \x01(\rR\rconsumerCount\"\xb0\x01\n" +
+	"\x0econsumer_count\x18\x05 \x01(\rR\rconsumerCount\x125\n" +
+	"\x16sends_acknowledgements\x18\x06 \x01(\bR\x15sendsAcknowledgements\"\xe5\x01\n" +
 	"\vChangeBatch\x125\n" +
 	"\vchange_sets\x18\x01 \x03(\v2\x14.onelog.v1.ChangeSetR\n" +
 	"changeSets\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\tR\x06cursor\x12 \n" +
 	"\x03cut\x18\x03 \x01(\v2\x0e.onelog.v1.CutR\x03cut\x120\n" +
-	"\afailure\x18\x04 \x01(\v2\x16.onelog.v1.FeedFailureR\afailure\"\x1e\n" +
+	"\afailure\x18\x04 \x01(\v2\x16.onelog.v1.FeedFailureR\afailure\x123\n" +
+	"\x15needs_acknowledgement\x18\x05 \x01(\bR\x14needsAcknowledgement\"\x1e\n" +
 	"\x03Cut\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x04R\x06timeMs\";\n" +
 	"\vFeedFailure\x12\x12\n" +

@@ -31,6 +31,7 @@ func (m *ChangesRequest) CloneVT() *ChangesRequest {
 	r.FromSnapshot = m.FromSnapshot
 	r.ConsumerIndex = m.ConsumerIndex
 	r.ConsumerCount = m.ConsumerCount
+	r.SendsAcknowledgements = m.SendsAcknowledgements
 	if rhs := m.Prefix; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -55,6 +56,7 @@ func (m *ChangeBatch) CloneVT() *ChangeBatch {
 	r.Cursor = m.Cursor
 	r.Cut = m.Cut.CloneVT()
 	r.Failure = m.Failure.CloneVT()
+	r.NeedsAcknowledgement = m.NeedsAcknowledgement
 	if rhs := m.ChangeSets; rhs != nil {
 		tmpContainer := make([]*ChangeSet, len(rhs))
 		for k, v := range rhs {
@@ -198,6 +200,9 @@ func (this *ChangesRequest) EqualVT(that *ChangesRequest) bool {
 	if this.ConsumerCount != that.ConsumerCount {
 		return false
 	}
+	if this.SendsAcknowledgements != that.SendsAcknowledgements {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -238,6 +243,9 @@ func (this *ChangeBatch) EqualVT(that *ChangeBatch) bool {
 		return false
 	}
 	if !this.Failure.EqualVT(that.Failure) {
+		return false
+	}
+	if this.NeedsAcknowledgement != that.NeedsAcknowledgement {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -412,6 +420,16 @@ func (m *ChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SendsAcknowledgements {
+		i--
+		if m.SendsAcknowledgements {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ConsumerCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConsumerCount))
 		i--
@@ -478,6 +496,16 @@ func (m *ChangeBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NeedsAcknowledgement {
+		i--
+		if m.NeedsAcknowledgement {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Failure != nil {
 		size, err := m.Failure.MarshalToSizedBufferVT(dAtA[:i])
@@ -851,6 +879,9 @@ func (m *ChangesRequest) SizeVT() (n int) {
 	if m.ConsumerCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConsumerCount))
 	}
+	if m.SendsAcknowledgements {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -878,6 +909,9 @@ func (m *ChangeBatch) SizeVT() (n int) {
 	if m.Failure != nil {
 		l = m.Failure.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NeedsAcknowledgement {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1139,6 +1173,26 @@ func (m *ChangesRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendsAcknowledgements", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SendsAcknowledgements = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1335,6 +1389,26 @@ func (m *ChangeBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsAcknowledgement", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsAcknowledgement = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2160,6 +2234,26 @@ func (m *ChangesRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendsAcknowledgements", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SendsAcknowledgements = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2360,6 +2454,26 @@ func (m *ChangeBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NeedsAcknowledgement", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.NeedsAcknowledgement = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

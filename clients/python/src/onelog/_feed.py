@@ -83,7 +83,7 @@ def create_request(
     write that begins after the call has returned, or was awaited in an AsyncClient. consumer_count consumers share the
     shards. It raises NotAppliedError if it cannot continue, or no node serves it for the client's timeout.
     """
-    return feed.ChangesRequest(prefix=encode_text(prefix), cursor=cursor,
+    return feed.ChangesRequest(prefix=encode_text(prefix), cursor=cursor, sends_acknowledgements=True,
                                from_snapshot=check_flag("from_snapshot", from_snapshot),
                                consumer_index=consumer_index, consumer_count=consumer_count)
 
@@ -110,7 +110,7 @@ class FeedReader:
         self._task: asyncio.Task[ChangeBatch | NotAppliedError] | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._untried: list[str] = []
-        self._address, self._is_closed = "", False
+        self._address, self._is_closed, self._needs_acknowledgement = "", False, False
         # These count from the first failure since the last cut or new cursor, or from the start without a position.
         self._failure_count, self._deadline = 0, math.inf if has_position(request) else time.monotonic() + timeout
 
@@ -174,6 +174,8 @@ class FeedReader:
                 raise ConnectionError("the feed is closed")
             body = self._request.SerializeToString()
             self._streams[1].write(encode_preamble(router.cluster_id, FEED_MAGIC) + HEADER.pack(len(body)) + body)
+        elif self._needs_acknowledgement and not self._streams[1].is_closing():
+            self._streams[1].write(HEADER.pack(0))
         try:
             self._restart_timer()
             return await read_frame(self._streams[0], self._restart_timer)
@@ -198,5 +200,5 @@ class FeedReader:
         # A node that can read no shard still repeats the cursor.
         if cut_time or batch.cursor != self._request.cursor:
             self._failure_count, self._deadline = 0, math.inf
-        self._request.cursor = batch.cursor
+        self._request.cursor, self._needs_acknowledgement = batch.cursor, batch.needs_acknowledgement
         return ChangeBatch(list(map(_convert_change_set, batch.change_sets)), batch.cursor, cut_time)

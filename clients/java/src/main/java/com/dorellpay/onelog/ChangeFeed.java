@@ -21,6 +21,7 @@ public final class ChangeFeed implements AutoCloseable {
   private volatile FramedSocket socket;
   private volatile boolean isClosed;
   private String address;
+  private boolean needsAcknowledgement;
   /** Null, or the batch that has given the feed its position and was not read yet. */
   private ChangeBatch firstBatch;
   /** These count from the first failure since the last cut or new cursor, or from the start without a position. */
@@ -30,7 +31,7 @@ public final class ChangeFeed implements AutoCloseable {
   ChangeFeed(Router router, FeedOptions options, long timeoutMs) {
     this.router = router;
     this.timeoutMs = timeoutMs;
-    request = options.message.toBuilder();
+    request = options.message.toBuilder().setSendsAcknowledgements(true);
   }
 
   /** Waits for the first batch of a feed that starts now. An interrupt ends the wait as its timeout would. */
@@ -91,6 +92,8 @@ public final class ChangeFeed implements AutoCloseable {
       int silenceTimeoutMs = (int) Math.min(Math.max(timeoutMs / 3, MIN_SILENCE_TIMEOUT_MS), MAX_SILENCE_TIMEOUT_MS);
       socket.connect(address, router.discovery.tls(), FramedSocket.FEED_MAGIC, router.discovery.clusterId(), silenceTimeoutMs);
       socket.writeFrame(request.build().toByteArray());
+    } else if (needsAcknowledgement) {
+      socket.writeFrame(new byte[0]);
     }
     FeedOuterClass.ChangeBatch batch = FeedOuterClass.ChangeBatch.parseFrom(socket.readFrame());
     FeedOuterClass.FeedFailure failure = batch.getFailure();
@@ -105,6 +108,7 @@ public final class ChangeFeed implements AutoCloseable {
       deadline = Long.MAX_VALUE;
     }
     request.setCursor(batch.getCursor());
+    needsAcknowledgement = batch.getNeedsAcknowledgement();
     return ChangeBatch.create(batch);
   }
 }

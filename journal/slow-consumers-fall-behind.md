@@ -1,0 +1,32 @@
+---
+kind: bug
+area: feed
+status: current
+---
+# A consumer with a constant cost per batch fell behind without bound
+
+An independent check by a model took 100 ms per batch beside 100 writes/s. Its lag was 370 s after 8 minutes, and its next start got `cursor_expired`.
+The node sent a small batch per poll of 20 ms, the consumer's socket held megabytes of those, and the retention followed what was sent.
+For the same reason, a paused consumer kept its feed for over 420 s, and one whose machine had vanished for 336 s: the documented minute bounded only a blocked write.
+
+| Option | Outcome |
+|---|---|
+| The node sends fewer batches | Delays every consumer, and only moves the threshold |
+| The node infers the backlog from the TCP window | Not tried: the kernel grows the buffer, and proxies and libraries have further ones |
+| Each library merges what it has received | Four copies of the rules for cuts and snapshots, and the node still cannot see a paused consumer |
+| A second gRPC method with a request stream | A second transport for the same acknowledgements, and a fallback for old nodes |
+| **Acknowledgements in the framed protocol** | Chosen. A library sends an empty frame per batch. The Go client now uses that protocol too, which `992f56b7` serves |
+
+A window alone is not enough: a cut and the changes before it are two batches a second, and each source node adds one. So the sender merges its queue, and replaces a waiting cut by the next.
+It copies what it merges, because one change of a prefix can alias a response of 8 MiB. It leaves the batches of a snapshot alone, because a consumer must store a shard's first cursor before it applies any of its changes.
+The node asks for each acknowledgement. An old node never reads them, and a library that sent them anyway would block in the end.
+
+For a vanished machine, `TCP_USER_TIMEOUT` would also end a consumer that reads a full buffer slowly. The node reads `TCP_INFO` before each batch instead, on all interfaces.
+
+**Not fixed.** HTTP, gRPC and the libraries of `992f56b7` have no acknowledgements, so the node cannot tell a batch in their buffers from one that was processed. That is a known issue.
+
+**Cost.** At most 8 batches, or 4 MiB, per round trip. A slow consumer sees fewer of the cuts that others see.
+
+The scripts now give a lag of 0.8 s after 8 minutes, and free the feeds after 65 s (paused) and 61 s (vanished, HTTP).
+Without the fix, `TestFeed_BoundsTheLagOfAConsumerWithAConstantCostPerBatch` has lags of 29 s and 70 s, and `TestFeed_RetainsTheCursorOfASlowConsumerFromItsAcknowledgement`,
+`TestFeed_DisconnectsPausedConsumersOfAnIdleCluster` and `TestFeed_DisconnectsAnUnreachableHTTPConsumer` fail. `TestFeed_AcknowledgesEachBatch` checks the four libraries.
