@@ -18,6 +18,5 @@ The undo first hung there, because `examples/undo` ignored `ONELOG_TLS_*`. It no
 
 - Wall clocks that are ahead at a start of all nodes end TTLs early. A node cannot tell that from a longer stop. `TestExpectedFailure_TTLOutlastsAStartOfAllNodesWithClocksAhead` shows it.
 - Cuts delay transactions, a saturated key raises the p99 of other shards, and a full disk refuses a delete with an idempotency key.
-- The calls of a connected client end as `timeout` after its certificate is revoked.
 
 The [missed goals](goals-and-results.md) have moved from the manual to the journal. Releases are still named by their commits, because none has another name.

@@ -3,6 +3,9 @@ package router
 import (
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
+	"net"
+	"strings"
 	"sync/atomic"
 
 	"github.com/dorellpay/onelog/internal/request"
@@ -30,6 +33,29 @@ func observeCertificate(config *tls.Config, name *atomic.Pointer[string]) *tls.C
 		return certificate, err
 	}
 	return observed
+}
+
+// isCertificateAlert reports whether err is a node's TLS alert about the client's certificate. Package tls exports no type for it.
+func isCertificateAlert(err error) bool {
+	failure, ok := errors.AsType[*net.OpError](err)
+	return ok && failure.Op == "remote error" && strings.Contains(failure.Err.Error(), "certificate")
+}
+
+// findCertificateRefusal returns nil unless a replica refuses the client's certificate, and none is connected.
+// A forwarder's certificate is not that of its caller, for which another node can succeed.
+func (s *shard) findCertificateRefusal() (refusal *onelogv1.Error) {
+	table := s.router.table.Load()
+	for _, id := range table.getReplicas(s.id) {
+		l := table.links[id]
+		if l.socket.Load() != nil || s.router.config.IsForwarder {
+			return nil
+		}
+		if alert := l.certificateRefusal.Load(); alert != nil {
+			refusal = request.NewError(onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+				"node %d refuses the client's certificate, which may be revoked or expired: %v", id, *alert)
+		}
+	}
+	return refusal
 }
 
 // bindSessions precedes the sending of attempts on a connection whose certificate has name, which may be nil.

@@ -80,6 +80,7 @@ func (c *connection) serveStream(ctx context.Context) error {
 		return err
 	}
 	c.silenceTimer.Stop()
+	l.certificateRefusal.Store(nil)
 	l.router.path.addAnswer(sentAt, l.router.getNow(), false)
 	if l.hasFailedDial {
 		l.router.redials.releaseLinks()

@@ -63,6 +63,8 @@ type link struct {
 	// A reconnection waits for connectionRequest. backoffSkip ends the delay before it.
 	connectionRequest, backoffSkip chan struct{}
 	failure                        atomic.Pointer[error]
+	// certificateRefusal is nil unless the node has refused the client's certificate since its last answer.
+	certificateRefusal atomic.Pointer[error]
 	// hasFailedDial is set if the node never answered on the previous connection. It belongs to the link's goroutine.
 	hasFailedDial bool
 
@@ -253,6 +255,9 @@ func (l *link) requestConnection() {
 func (l *link) failAttempts(err error) {
 	now := l.router.getNow()
 	l.failure.Store(&err)
+	if isCertificateAlert(err) {
+		l.certificateRefusal.Store(&err)
+	}
 	l.markUnusable(now)
 	if errors.Is(err, syscall.EMFILE) {
 		// The next dial renews it in time.

@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -272,6 +273,10 @@ func (s *shard) retryCall(a attempt, source *link, response *onelogv1.Response, 
 	if c.isUnknown && !c.isRepeatable || c.isStep && response.Error.Reason == request.ReasonKeyLocked {
 		return false
 	}
+	if s.heldCount > 0 && !c.isUnknown && concernsOnlyItsCall(response.Error) {
+		// Its repeats would keep the window from the calls for other keys until its deadline.
+		return false
+	}
 	var hinted *link
 	switch {
 	case c.deadline != 0 && now >= c.deadline:
@@ -371,6 +376,8 @@ func (s *shard) abandonCall(c *call, reason error) *call {
 	}
 	if errors.Is(reason, errClosed) {
 		failure = request.NewRefusalError(request.ReasonClientClosed, failure.Message)
+	} else if refusal := s.findCertificateRefusal(); refusal != nil && !errors.Is(reason, context.Canceled) {
+		failure = refusal
 	}
 	c.withdrawUnanswered()
 	s.finishCall(c, request.NewRefusal(0, failure))

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/testkit/servertest"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -48,5 +50,25 @@ func TestSubmit_MovesWaitingLargeRequestsToTheNextLeader(t *testing.T) {
 		for range cap(responses) {
 			requireAppliedBy(t, 2, <-responses)
 		}
+	})
+}
+
+func TestSubmit_ReturnsALockedKeyInsteadOfKeepingAFullWindow(t *testing.T) {
+	const windowCallCount = 8192
+	runTest(t, func(t *testing.T, f fixture) {
+		f.handleWrites(func(a servertest.Attempt) {
+			if a.Request.Operations[0].Type == request.Put {
+				a.Apply()
+				return
+			}
+			time.AfterFunc(time.Second, func() { a.Reply(request.NewRefusal(0, request.NewRefusalError(request.ReasonKeyLocked, "mock failure"))) })
+		})
+		responses := f.submitWrites(1, windowCallCount, time.Minute)
+		time.Sleep(1500 * time.Millisecond)
+		require.Empty(t, responses, "no call waits for the window")
+		put := &onelogv1.Request{Operations: []*onelogv1.Operation{{Type: request.Put, Key: servertest.FindKey(1)}}}
+		requireAppliedBy(t, 1, f.client.Do(f.newContext(2*time.Second), put))
+		require.Len(t, responses, 1)
+		requireFailure(t, request.NotApplied, unavailable, <-responses)
 	})
 }

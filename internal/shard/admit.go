@@ -10,6 +10,8 @@ const (
 	// SharedTaskCount is the room for tasks that the shards of a worker share. A shard holds at
 	// most as many as remain free, so any number of hot or stalled shards leave room for others.
 	SharedTaskCount = 32768
+	// stuckWaitDivisor keeps the requests that wait for stuck holders below half of a client's window, and far below the shard's limit.
+	stuckWaitDivisor = 8
 	// loadSampleCount is about the number of tasks that workerLoad.meanClientLoad covers.
 	loadSampleCount = 1024
 )
@@ -65,6 +67,12 @@ func (s *Shard) admitTask(task *Task) *onelogv1.Response {
 		return kv.NewTransientRefusal(request.ReasonShardLimit, "the shard has too many requests in progress")
 	}
 	return nil
+}
+
+// hasRoomForStuckWait bounds the waits that last as long as another shard's failure. Clients repeat them until
+// their deadlines, so they would otherwise take all room from the shard's other keys.
+func (s *Shard) hasRoomForStuckWait() bool {
+	return s.GetTaskCount() <= (SharedTaskCount-s.scratch.load.taskCount)/stuckWaitDivisor
 }
 
 func (s *Shard) releaseTask(task *Task) {

@@ -126,6 +126,13 @@ func (s *Shard) suspendTask(task *Task) {
 			s.refuseLockedTask(task)
 			return
 		}
+		if task.GetWaiter().HasMetStuckHolder() {
+			task.addWaitTicks(longWaitTicks)
+			if task.getRules().obeysCountLimit && !s.hasRoomForStuckWait() {
+				s.refuseTask(task, request.ReasonShardBacklog, "an undecided transaction holds a key of the request, and too many requests wait in shard %d: see onelog status")
+				return
+			}
+		}
 		task.fetchCount, task.GetWaiter().Owner = 0, task
 		task.GetWaiter().Park()
 		if t := task.Transaction; t != nil && t.HasVotes() {

@@ -182,3 +182,25 @@ func TestPrepare_ReportsItsWaitInTheBacklogAndIsRefusedAfterHalfOfItsCallersTime
 		}
 	}
 }
+
+func TestWrites_ThatMeetAStuckHolderAreNoLoadAndLeaveRoomForOtherKeys(t *testing.T) {
+	g, leader := newLedGroup(t)
+	g.submitOperation("old")
+	g.submitStep(request.Prepare, 0, newTestTask("new").Request.Operations...)
+	g.runUntilIdle(connectAll)
+	locks, observer := leader.leader.participant.Locks, &countingObserver{}
+	locks.MarkStuck(locks.FindHolder(1))
+	g.hosts[1].responses = nil
+	for range SharedTaskCount {
+		task := newTestTask("newer")
+		task.Sink = observer
+		leader.SubmitTask(task)
+		leader.StartTasks(testQuotaBytes)
+	}
+	require.InDelta(t, 3500, leader.GetTaskCount(), 500)
+	require.Equal(t, SharedTaskCount, observer.waitCount)
+	for _, response := range g.hosts[1].responses {
+		require.Equal(t, request.NotApplied, response.Outcome)
+		require.Equal(t, request.ReasonShardBacklog, response.Error.Reason)
+	}
+}

@@ -3,6 +3,7 @@
 package conformance_test
 
 import (
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -66,5 +67,37 @@ func TestLifecycle_PassesInEachLanguage(t *testing.T) {
 	runForEachLanguage(t, func(t *testing.T, current library) {
 		output, err := current.newCommand(t, newTarget(cluster), "lifecycle").CombinedOutput()
 		require.NoError(t, err, "%s", output)
+	})
+}
+
+func TestCall_NamesARevokedCertificate(t *testing.T) {
+	directory := t.TempDir()
+	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3, ShardCount: 1, TLS: true, DataDirectory: directory})
+	administrator := devcluster.GetCertificateFiles(directory, "admin")
+	runForEachLibrary(t, func(t *testing.T, current library) {
+		runCommand := func(arguments ...string) ([]byte, error) {
+			return exec.CommandContext(t.Context(), devtest.BuildBinary(t), arguments...).CombinedOutput()
+		}
+		to := newTarget(cluster)
+		name := "client-" + current.name
+		to.tls = devcluster.GetCertificateFiles(directory, name)
+		output, err := runCommand("cert", "--dir", filepath.Dir(to.tls.CA), "client", name, "--read", "{a}", "--write", "{a}")
+		require.NoError(t, err, "%s", output)
+		d := current.startDriver(t, to)
+		d.requireApplied(newGet("{a}"))
+		devtest.WaitUntil(t, "the certificate is revoked", func() bool {
+			output, err := runCommand("cert", "revoke", to.tls.Certificate, "--endpoints", strings.Join(to.endpoints, ","), "--cluster-id", fmt.Sprint(to.clusterID),
+				"--tls-ca", administrator.CA, "--tls-cert", administrator.Certificate, "--tls-key", administrator.Key)
+			t.Logf("%s", output)
+			return err == nil
+		})
+		message := newRequest(newIncrement("{a}", 1))
+		message.TimeoutMs = 1000
+		devtest.WaitUntil(t, "a call names the certificate", func() bool {
+			response := d.execute(message)
+			t.Log(response)
+			return response.Outcome == request.NotApplied && response.Error.Code == onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED &&
+				strings.Contains(response.Error.Message, "revoked")
+		})
 	})
 }

@@ -106,3 +106,29 @@ func TestJavaClient_TimesOutAfterItsHeapWasFull(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "timeout\n", string(output))
 }
+
+// The window of the Go client bounds its repeats.
+func TestLockedCalls_AreRepeatedAtABoundedRate(t *testing.T) {
+	const callCount, maxRepeatRate = 1000, 8000
+	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ShardCount: 1})
+	locked := action{answer: request.NewRefusal(0, request.NewRefusalError(request.ReasonKeyLocked, "injected"))}
+	// The driver with Python's threads has only 100 concurrent calls.
+	runForEach(t, libraries[2:], func(t *testing.T, current library) {
+		to := newTarget(cluster).addProxies(t)
+		d, attemptCount, startTime := current.startDriver(t, to), 0, time.Now()
+		to.proxies.setActions(func(*onelogv1.Request) action {
+			attemptCount++
+			return locked
+		})
+		message := newRequest(newGet("locked"))
+		message.TimeoutMs = 5000
+		var group sync.WaitGroup
+		for range callCount {
+			group.Go(func() { d.execute(message) })
+		}
+		group.Wait()
+		to.proxies.clearActions()
+		require.Less(t, float64(attemptCount), 6*callCount+maxRepeatRate*time.Since(startTime).Seconds())
+		d.requireApplied(newGet("locked"))
+	})
+}

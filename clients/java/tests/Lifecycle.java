@@ -9,6 +9,9 @@ import com.dorellpay.onelog.Operation;
 import com.dorellpay.onelog.RequestException;
 import com.dorellpay.onelog.ScanOptions;
 import com.dorellpay.onelog.StoredRecord;
+import java.lang.reflect.AccessibleObject;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -24,6 +27,7 @@ public final class Lifecycle {
     testInterruptEndsCall(client);
     testInvalidArgumentsAreRefused(client);
     testFeedHasWriteBeforeFirstRead(client);
+    expectEqual(List.of(32, 2), List.of(countSilentTicks(2), countSilentTicks(3)));
     client.close();
     NotAppliedException refusal = expectException(NotAppliedException.class, () -> client.get("java/closed"));
     expectEqual("client_closed", refusal.getReason());
@@ -33,6 +37,25 @@ public final class Lifecycle {
         thread.join();
       }
     }
+  }
+
+  /** Returns how many of 32 ticks count as silence, after lateCount of five nodes have answered a ping late. */
+  private static int countSilentTicks(int lateCount) throws ReflectiveOperationException {
+    Class<?> type = Class.forName("com.dorellpay.onelog.NetworkPath");
+    Constructor<?> constructor = type.getDeclaredConstructor();
+    Method addAnswer = type.getDeclaredMethod("addAnswer", int.class, long.class, long.class, long.class);
+    Method takeTick = type.getDeclaredMethod("takeTick", long.class);
+    AccessibleObject.setAccessible(new AccessibleObject[] {constructor, addAnswer, takeTick}, true);
+    Object path = constructor.newInstance();
+    for (int nodeId = 0; nodeId < 5; nodeId++) {
+      long sendTime = nodeId < lateCount ? 1000 : 2000;
+      addAnswer.invoke(path, nodeId, sendTime, sendTime, 2000);
+    }
+    int tickCount = 0;
+    for (int index = 0; index < 32; index++) {
+      tickCount += (boolean) takeTick.invoke(path, 2000) ? 1 : 0;
+    }
+    return tickCount;
   }
 
   private static void testCallbackMayBlock(Client client) {

@@ -37,6 +37,8 @@ export class Shard {
   /** While leaderId is only a guess, one write and one read per backoff are sent, at these times. */
   isLeaderless = false;
   readonly probeTimes = { read: 0, write: 0 };
+  /** The other calls wait here. */
+  readonly waitingCalls = { read: new Set<Call>(), write: new Set<Call>() };
   /** The connection to another replica, which pushes the leader's successor. */
   standby: Connection | undefined;
   /** A lost standby is replaced at this random time, so that not all clients dial at once, or after silence. */

@@ -19,6 +19,7 @@ const [MAX_BATCH_COUNT, MAX_BATCH_SIZE] = [512, 1 << 20];
 const CREDIT_LIFETIME_MS = 1000;
 const CLOCK_STEP_MS = 24 * 3600_000;
 const REQUESTS_FIELD = 1;
+const CERTIFICATE_ALERT = /alert.*(certificate|unknown.ca)/i;
 
 export function getBackoff(failureCount: number, minMs: number, maxMs: number): number {
   return (Math.min(minMs * 2 ** failureCount, maxMs) * (1 + Math.random())) / 2;
@@ -29,6 +30,8 @@ export class Node {
   connection: Connection | undefined;
   failureCount = 0;
   redialTime = -Infinity;
+  /** Empty unless the node has refused the client's certificate since its last answer. */
+  certificateAlert = "";
 
   constructor(readonly id: number, readonly address: string) {}
 
@@ -201,7 +204,7 @@ export class Connection {
       this.#socket.write(encodeFrame(new Uint8Array(), FINAL_FLAG));
       this.#detach([...this.queued.values()], "the node is stopping");
     } else if (this.node.connection === this && !this.isReady) {
-      [this.isReady, this.node.failureCount] = [true, 0];
+      [this.isReady, this.node.failureCount, this.node.certificateAlert] = [true, 0, ""];
       this.#scheduleFlush();
     }
     // A push is no answer, because it also arrives while TCP holds back the other direction.
@@ -209,7 +212,7 @@ export class Connection {
     if (isAnswer) {
       const response = batch.responses.at(-1);
       const sendTime = response ? (this.sent.get(Number(response.id))?.sendTime ?? 0) : this.#pingTime;
-      this.#listener.path.addAnswer(sendTime, this.#receiveTime, this.#pingTime > 0);
+      this.#listener.path.addAnswer(this.node.id, sendTime, this.#pingTime, this.#receiveTime);
       [this.silentTicks, this.#pingTime] = [0, 0];
     } else if (this.#pingTime > 0 && this.isReady) {
       this.sendBatch({});
@@ -238,6 +241,9 @@ export class Connection {
   close(message: string): void {
     if (!this.isClosed) {
       this.isClosed = true;
+      if (CERTIFICATE_ALERT.test(message)) {
+        this.node.certificateAlert = message;
+      }
       this.#socket.destroy();
       this.#detach(this.listCalls(), message);
     }

@@ -8,6 +8,7 @@ import { Connection, getBackoff, type Listener, Node, TICK_INTERVAL_MS } from ".
 import { findRouting, shuffleItems, type Target } from "./discovery.js";
 import * as kv from "./generated/onelog/v1/kv.js";
 import { Path } from "./path.js";
+import { Schedule } from "./schedule.js";
 import { ErrorCode, Outcome, RefusalReason } from "./generated/onelog/v1/kv.js";
 
 const [MAX_OPERATION_COUNT, MAX_REQUEST_SIZE] = [128, 17 << 18];
@@ -17,6 +18,8 @@ const [MIN_REFRESH_INTERVAL_MS, REFRESH_INTERVAL_MS, STANDBY_REDIAL_DELAY_MS] = 
 const [RETRY_COST, INITIAL_RETRY_CREDIT, MAX_RETRY_CREDIT] = [10, 200, 10_000];
 const TRANSIENT_CODES = [ErrorCode.NOT_LEADER, ErrorCode.UNAVAILABLE, ErrorCode.TIMEOUT];
 const CALL_REASONS = [RefusalReason.READ_FAILED, RefusalReason.KEY_LOCKED, RefusalReason.PARTICIPANT_FAILED];
+/** The backoff after those reasons grows by this much for each delayed call, which bounds the rate of the repeats. */
+const REPEAT_INTERVAL_MS = 0.5;
 /** A refusal with one of these codes holds for all attempts. */
 const DEFINITE_CODES = [ErrorCode.NOT_INTEGER, ErrorCode.OVERFLOW, ErrorCode.TOO_LARGE, ErrorCode.IDEMPOTENCY_MISMATCH, ErrorCode.CANCELLED];
 
@@ -36,7 +39,8 @@ const ABORTED_FAILURE = createFailure(ErrorCode.TIMEOUT, "the caller has aborted
  * Implements docs/reference/framed-protocol.md.
  *
  * Invariants:
- * - An unfinished call is in #calls, and either in one connection or in #delayed. It finishes exactly once.
+ * - An unfinished call is in #calls, and in one connection, #delayed or its shard's waitingCalls. It finishes exactly once.
+ * - A tick visits only calls that are due, so those that wait for a failed shard delay no other.
  * - The certificate never changes, because target has a secure context of its own. So there is one session namespace.
  * - All attempts of a write have one identity. Its expiry changes only while no attempt can have taken effect.
  * - A write for which isUnknown is set never finishes as not applied, except with one of DEFINITE_CODES.
@@ -51,12 +55,13 @@ export class Router implements Listener {
   readonly #shards: Shard[];
   #nodes = new Map<number, Node>();
   readonly #connections = new Set<Connection>();
-  readonly #calls = new Set<Call>();
-  readonly #delayed = new Map<Call, number>();
+  /** #calls is ordered by deadline, and #delayed by the time of the next attempt. */
+  readonly #calls = new Schedule();
+  readonly #delayed = new Schedule();
+  readonly #waitingShards = new Set<Shard>();
   #lastRequestId = 0;
   #outstandingSize = 0;
   #retryCredit = INITIAL_RETRY_CREDIT;
-  #earliestDeadline = Infinity;
   #version = -1n;
   #hasConfirmedTime = false;
   #timeOffsetMs = 0;
@@ -88,7 +93,7 @@ export class Router implements Listener {
         resolve(response);
       });
       signal?.addEventListener("abort", abort);
-      this.#calls.add(call);
+      this.#calls.addCall(call, call.deadline);
       this.#outstandingSize += call.encoded.length + CALL_OVERHEAD;
       shard.outstandingSize += call.encoded.length + CALL_OVERHEAD;
       const refusal = signal?.aborted ? ABORTED_FAILURE : this.#refuseCall(call);
@@ -101,7 +106,6 @@ export class Router implements Listener {
         call.setExpiry(call.hasKey && !this.#hasConfirmedTime ? 0 : call.startTime + this.#timeOffsetMs);
         call.setEpoch(0n);
       }
-      this.#earliestDeadline = Math.min(this.#earliestDeadline, call.deadline);
       this.#startTicks();
       this.#sendAttempt(call, call.startTime);
     });
@@ -140,7 +144,7 @@ export class Router implements Listener {
   close(): void {
     this.closing.abort();
     clearTimeout(this.#timer);
-    this.#calls.forEach((call) => this.#failCall(call, CLOSED_FAILURE));
+    this.#calls.listCalls().forEach((call) => this.#failCall(call, CLOSED_FAILURE));
     this.#connections.forEach((connection) => connection.close(CLOSED_FAILURE.message));
   }
 
@@ -149,12 +153,13 @@ export class Router implements Listener {
     let nodeId = shard.leaderId;
     call.term = shard.term;
     if (this.startingFeeds.size > 0 && [...this.startingFeeds.values()].some((prefix) => call.mayUsePrefix(prefix))) {
-      this.#delayed.set(call, now);
+      this.#delayed.addCall(call, now);
       return;
     } else if (call.acceptsFollower) {
       nodeId = this.#getNextReplica(shard, shard.replicaIds[Math.floor(Math.random() * shard.replicaIds.length)], now);
     } else if (shard.isLeaderless && now < shard.probeTimes[call.kind]) {
-      this.#delayed.set(call, now);
+      shard.waitingCalls[call.kind].add(call);
+      this.#waitingShards.add(shard);
       return;
     } else if (shard.isLeaderless) {
       shard.probeTimes[call.kind] = now + getBackoff(0, 80, 80);
@@ -251,12 +256,12 @@ export class Router implements Listener {
       // The node overestimates the delay if this machine was suspended. Otherwise the deadline ends the call.
       connection.stepClock();
       call.lastError = failure;
-      this.#delayed.set(call, now + getBackoff(call.failureCount++, 10, 80));
+      this.#delayed.addCall(call, now + getBackoff(call.failureCount++, 10, 80));
     } else if (TRANSIENT_CODES.includes(failure.code)) {
       this.#retryCall(call, connection.node.id, failure, now);
     } else if (failure.code === ErrorCode.OVERLOADED && (call.isUnknown || this.#takeRetry(call, connection))) {
       call.lastError = failure;
-      this.#delayed.set(call, now + getBackoff(call.overloadCount++, 10, 320));
+      this.#delayed.addCall(call, now + getBackoff(call.overloadCount++, 10, 320));
     } else {
       call.isUnknown &&= outcome !== Outcome.NOT_APPLIED || !DEFINITE_CODES.includes(failure.code);
       this.#failCall(call, failure);
@@ -303,7 +308,8 @@ export class Router implements Listener {
     if (++call.failureCount <= 2) {
       this.#sendAttempt(call, now);
     } else {
-      this.#delayed.set(call, now + getBackoff(call.failureCount - 3, 10, 80));
+      const minMs = CALL_REASONS.includes(failure.reason) ? this.#delayed.countCalls() * REPEAT_INTERVAL_MS : 0;
+      this.#delayed.addCall(call, now + Math.max(getBackoff(call.failureCount - 3, 10, 80), getBackoff(0, minMs, minMs)));
     }
   }
 
@@ -319,7 +325,7 @@ export class Router implements Listener {
         }
       });
     }
-    for (const call of changedShards.size > 0 ? this.#calls : []) {
+    for (const call of changedShards.size > 0 ? this.#calls.listCalls() : []) {
       const { connection, shard } = call;
       if (changedShards.has(shard) && connection && connection !== source && connection.node.id !== shard.leaderId) {
         connection.removeCall(call);
@@ -330,12 +336,13 @@ export class Router implements Listener {
 
   #failCall(call: Call, error: kv.Error): void {
     call.connection?.removeCall(call);
-    this.#delayed.delete(call);
+    this.#delayed.removeCall(call);
+    call.shard.waitingCalls[call.kind].delete(call);
     this.#finishCall(call, kv.Response.create({ outcome: call.isUnknown ? Outcome.UNKNOWN : Outcome.NOT_APPLIED, error }));
   }
 
   #finishCall(call: Call, response: kv.Response): void {
-    this.#calls.delete(call);
+    this.#calls.removeCall(call);
     this.#outstandingSize -= call.encoded.length + CALL_OVERHEAD;
     call.shard.outstandingSize -= call.encoded.length + CALL_OVERHEAD;
     call.releaseCredit();
@@ -352,8 +359,9 @@ export class Router implements Listener {
   }
 
   #runTick(now: number): void {
-    if (now >= this.#earliestDeadline) {
-      this.#expireCalls(now);
+    for (const call of this.#calls.listDueCalls(now)) {
+      const message = `the timeout of ${Math.round(call.deadline - call.startTime)} ms has passed: ${call.lastError?.message ?? "no response"}`;
+      this.#failCall(call, this.#findCertificateRefusal(call.shard) ?? createFailure(ErrorCode.TIMEOUT, message, call.lastError?.reason));
     }
     for (const connection of this.path.takeTick(now) ? [...this.#connections] : []) {
       if (connection.checkSilence(now)) {
@@ -361,31 +369,41 @@ export class Router implements Listener {
         new Set(shards.map((shard) => this.#connectStandby(shard, now))).forEach((standby) => standby?.sendPing());
       }
     }
-    for (const [call, retryTime] of [...this.#delayed]) {
-      if (now >= retryTime) {
-        this.#delayed.delete(call);
-        this.#sendAttempt(call, now);
-      }
+    this.#waitingShards.forEach((shard) => this.#sendWaitingCalls(shard, now));
+    for (const call of this.#delayed.listDueCalls(now)) {
+      this.#delayed.removeCall(call);
+      this.#sendAttempt(call, now);
     }
     if (now - this.#refreshTime >= (this.#isRoutingStale ? MIN_REFRESH_INTERVAL_MS : REFRESH_INTERVAL_MS)) {
       this.#refreshRouting(now);
     }
     this.#timer = undefined;
-    if (this.#calls.size > 0 || [...this.#connections].some(({ isAwaiting }) => isAwaiting)) {
+    if (this.#calls.countCalls() > 0 || [...this.#connections].some(({ isAwaiting }) => isAwaiting)) {
       this.#startTicks();
     }
   }
 
-  #expireCalls(now: number): void {
-    this.#earliestDeadline = Infinity;
-    for (const call of this.#calls) {
-      if (now < call.deadline) {
-        this.#earliestDeadline = Math.min(this.#earliestDeadline, call.deadline);
-      } else {
-        const message = `the timeout of ${Math.round(call.deadline - call.startTime)} ms has passed: ${call.lastError?.message ?? "no response"}`;
-        this.#failCall(call, createFailure(ErrorCode.TIMEOUT, message, call.lastError?.reason));
+  #sendWaitingCalls(shard: Shard, now: number): void {
+    for (const calls of Object.values(shard.waitingCalls)) {
+      for (const call of calls) {
+        if (shard.isLeaderless && now < shard.probeTimes[call.kind]) {
+          break;
+        }
+        calls.delete(call);
+        this.#sendAttempt(call, now);
       }
     }
+    if (shard.waitingCalls.read.size + shard.waitingCalls.write.size === 0) {
+      this.#waitingShards.delete(shard);
+    }
+  }
+
+  /** Returns undefined unless a replica refuses the client's certificate, and none is connected. */
+  #findCertificateRefusal({ replicaIds }: Shard): kv.Error | undefined {
+    const replicas = replicaIds.map((nodeId) => this.#nodes.get(nodeId));
+    const refuser = replicas.some((node) => node?.connection?.isReady) ? undefined : replicas.find((node) => node?.certificateAlert);
+    return refuser && createFailure(ErrorCode.PERMISSION_DENIED,
+      `node ${refuser.id} refuses the client's certificate, which may be revoked or expired: ${refuser.certificateAlert}`);
   }
 
   #refreshRouting(now: number): void {

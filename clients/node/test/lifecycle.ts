@@ -1,10 +1,21 @@
 /** Tests what the driver of test/conformance cannot express. That package runs it against a cluster. */
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { createRequire } from "node:module";
+import net from "node:net";
 import { test, type TestContext } from "node:test";
 
 import { Client, NotAppliedError, Operation } from "@dorellpay/onelog";
+
+async function importInternalModule<Module>(path: string): Promise<Module> {
+  return await import(new URL(path, import.meta.resolve("@dorellpay/onelog")).href) as Module;
+}
+
+const { Path } = await importInternalModule<typeof import("../dist/path.js")>("path.js");
+const { Router } = await importInternalModule<typeof import("../dist/router.js")>("router.js");
+const { OperationType, RefusalReason, Request, Routing } =
+  await importInternalModule<typeof import("../dist/generated/onelog/v1/kv.js")>("generated/onelog/v1/kv.js");
 
 async function connectClient(context: TestContext): Promise<Client> {
   const client = await Client.connect({ endpoints: process.env.ONELOG_ENDPOINTS!, timeoutMs: 600_000 });
@@ -27,6 +38,36 @@ await test("close ends unanswered and later calls", async (context) => {
   client.close();
   for (const call of [unanswered, client.get(context.name), client.readChanges().next()]) {
     await assert.rejects(call, { name: "NotAppliedError", reason: "client_closed" });
+  }
+});
+
+await test("ticks visit few calls of a leaderless shard", async (context) => {
+  const server = net.createServer((socket) => socket.destroy()).listen(0, "127.0.0.1");
+  context.after(() => server.close());
+  await once(server, "listening");
+  const nodes = [{ id: 1, clientAddress: `127.0.0.1:${(server.address() as net.AddressInfo).port}` }];
+  const router = new Router({ endpoints: [], clusterId: 1n, secureContext: undefined }, Routing.create({ nodes, shards: [{ nodeIds: [1] }] }), () => 0n);
+  context.after(() => router.close());
+  const [callCount, request] = [5000, Request.create({ operations: [{ type: OperationType.GET }] })];
+  while ((await router.executeRequest(request, 100, undefined)).error?.reason !== RefusalReason.CONNECTION_FAILED);
+  for (let index = 0; index < callCount; index++) {
+    void router.executeRequest(request, 600_000, undefined);
+  }
+  // Each attempt reads this size once.
+  let attemptCount = 0;
+  Object.defineProperty(router.startingFeeds, "size", { get: () => (attemptCount++, 0) });
+  await router.executeRequest(request, 100, undefined);
+  assert.ok(attemptCount < callCount, `attemptCount is ${attemptCount}`);
+});
+
+await test("only a late majority slows the count of silence", () => {
+  for (const [lateCount, expectedTickCount] of [[2, 32], [3, 2]]) {
+    const path = new Path();
+    for (let nodeId = 0; nodeId < 5; nodeId++) {
+      const sendTime = nodeId < lateCount ? 1000 : 2000;
+      path.addAnswer(nodeId, sendTime, sendTime, 2000);
+    }
+    assert.equal(Array.from({ length: 32 }).filter(() => path.takeTick(2000)).length, expectedTickCount);
   }
 });
 

@@ -5,13 +5,19 @@ import itertools
 import os
 import pickle
 import signal
+import socket
 import subprocess
 import sys
 import time
 import unittest
 from datetime import timedelta
+from unittest import mock
 
 import onelog
+from onelog._call import Call
+from onelog._path import Path
+from onelog._router import Router
+from onelog.v1 import kv_pb2 as kv
 
 ENDPOINTS, TIMEOUT = os.environ["ONELOG_ENDPOINTS"], 600
 
@@ -240,6 +246,38 @@ class AsyncClientTest(unittest.IsolatedAsyncioTestCase):
         await client.close()
         with self.assertRaises(onelog.NotAppliedError):
             await task
+
+
+class RouterTest(unittest.IsolatedAsyncioTestCase):
+    async def test_ticks_visit_few_calls_of_a_leaderless_shard(self) -> None:
+        call_count, routing, responses = 5000, kv.Routing(), list[kv.Response]()
+        with socket.socket() as refusing_socket:
+            refusing_socket.bind(("127.0.0.1", 0))
+            routing.nodes.add(id=1, client_address=f"127.0.0.1:{refusing_socket.getsockname()[1]}")
+            routing.shards.add(node_ids=[1])
+            router = Router(routing, [], None)
+            self.addCleanup(router.close)
+            request = kv.Request(operations=[kv.Operation(type=kv.OPERATION_TYPE_GET, key=b"a")])
+            router.start_call(Call(request, TIMEOUT, responses.append))
+            while not router._shards[0].is_leaderless:
+                await asyncio.sleep(0.01)
+            for timeout in [TIMEOUT] * call_count + [0.1]:
+                router.start_call(Call(request, timeout, responses.append))
+            with mock.patch.object(router, "_send_attempt", wraps=router._send_attempt) as send_attempt:
+                while not responses:
+                    await asyncio.sleep(0.01)
+        self.assertEqual([response.error.code for response in responses], [kv.ERROR_CODE_TIMEOUT])
+        self.assertLess(send_attempt.call_count, call_count)
+
+
+class PathTest(unittest.TestCase):
+    def test_only_a_late_majority_slows_the_count_of_silence(self) -> None:
+        for late_count, expected_tick_count in ((2, 32), (3, 2)):
+            path = Path()
+            for node_id in range(5):
+                send_time = 100 if node_id < late_count else 101
+                path.add_answer(node_id, send_time, send_time, 101)
+            self.assertEqual(sum(path.take_tick(101) for _ in range(32)), expected_tick_count)
 
 
 unittest.main()

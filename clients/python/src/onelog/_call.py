@@ -1,6 +1,7 @@
 """A call, its shard and its identity."""
 
 import time
+from collections import OrderedDict
 from collections.abc import Callable, Sequence
 from typing import TYPE_CHECKING
 
@@ -40,6 +41,8 @@ class Shard:
         self.leader_id, self.term, self.time_epoch = replica_ids[0], 0, 0
         # While leader_id is only a guess, one write and one read per backoff are sent: at probe_times[is_read].
         self.is_leaderless, self.probe_times = False, [0.0, 0.0]
+        # The other calls wait in waiting_calls[is_read].
+        self.waiting_calls = (OrderedDict["Call", None](), OrderedDict["Call", None]())
         # The connection to another replica, which pushes the leader's successor.
         self.standby: "Connection | None" = None
         # A lost standby is replaced at this random time, so that not all clients dial at once, or after silence.

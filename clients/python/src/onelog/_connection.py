@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import math
 import random
+import re
 import ssl
 import time
 from typing import Protocol, cast
@@ -23,6 +24,7 @@ _SUSPECT_TICKS, _PING_TICKS, _SILENCE_TICKS = 12, 15, 100
 _MAX_BATCH_COUNT, _MAX_BATCH_SIZE = 512, 1 << 20
 _CREDIT_LIFETIME = 1.0
 _CLOCK_STEP_MS = 24 * 3600_000
+_CERTIFICATE_ALERT = re.compile("alert.*(certificate|unknown.ca)", re.IGNORECASE)
 
 
 def get_backoff(failure_count: int, minimum: float, maximum: float) -> float:
@@ -36,6 +38,8 @@ class Node:
         self.id, self.address = node_id, address
         self.connection: Connection | None = None
         self.failure_count, self.redial_time = 0, -math.inf
+        # This is empty unless the node has refused the client's certificate since its last answer.
+        self.certificate_alert = ""
 
     def is_usable(self, now: float) -> bool:
         return self.connection.silent_ticks < _SUSPECT_TICKS if self.connection else now >= self.redial_time
@@ -198,7 +202,7 @@ class Connection(asyncio.Protocol):
             self._transport.write(HEADER.pack(FINAL_FLAG))
             self._detach(list(self.queued.values()), "the node is stopping")
         elif self.node.connection is self and not self.is_ready:
-            self.is_ready, self.node.failure_count = True, 0
+            self.is_ready, self.node.failure_count, self.node.certificate_alert = True, 0, ""
             self._schedule_flush()
         # A push is no answer, because it also arrives while TCP holds back the other direction.
         is_answer = bool(batch.responses or not batch.leaders or batch.node_id or batch.HasField("routing"))
@@ -215,7 +219,7 @@ class Connection(asyncio.Protocol):
         if batch.responses:
             call = self.sent.get(batch.responses[-1].id)
             send_time = call.send_time if call else 0
-        self._listener.path.add_answer(send_time, self._receive_time, self._ping_time > 0)
+        self._listener.path.add_answer(self.node.id, send_time, self._ping_time, self._receive_time)
         self.silent_ticks, self._ping_time = 0, 0
 
     def send_ping(self) -> None:
@@ -238,6 +242,8 @@ class Connection(asyncio.Protocol):
     def close(self, message: str) -> None:
         if not self.is_closed:
             self.is_closed = True
+            if _CERTIFICATE_ALERT.search(message):
+                self.node.certificate_alert = message
             if self._transport:
                 self._transport.abort()
             else:

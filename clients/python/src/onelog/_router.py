@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import math
 import random
 import secrets
 import ssl
@@ -14,6 +13,7 @@ from ._connection import TICK_INTERVAL, Connection, Node, get_backoff
 from ._discovery import find_routing
 from ._errors import NotAppliedError
 from ._path import Path
+from ._schedule import Schedule
 from .v1 import kv_pb2 as kv
 
 _MAX_OPERATION_COUNT, _MAX_REQUEST_SIZE = 128, 17 << 18
@@ -23,6 +23,8 @@ _MIN_REFRESH_INTERVAL, _REFRESH_INTERVAL, _STANDBY_REDIAL_DELAY = 0.5, 60, 10
 _RETRY_COST, _INITIAL_RETRY_CREDIT, _MAX_RETRY_CREDIT = 10, 200, 10_000
 _TRANSIENT_CODES = (kv.ERROR_CODE_NOT_LEADER, kv.ERROR_CODE_UNAVAILABLE, kv.ERROR_CODE_TIMEOUT)
 _CALL_REASONS = (kv.REFUSAL_REASON_READ_FAILED, kv.REFUSAL_REASON_KEY_LOCKED, kv.REFUSAL_REASON_PARTICIPANT_FAILED)
+# The backoff after those reasons grows by this much for each delayed call, which bounds the rate of the repeats.
+_REPEAT_INTERVAL = 0.0005
 # A refusal with one of these codes holds for all attempts.
 _DEFINITE_CODES = (kv.ERROR_CODE_NOT_INTEGER, kv.ERROR_CODE_OVERFLOW, kv.ERROR_CODE_TOO_LARGE,
                    kv.ERROR_CODE_IDEMPOTENCY_MISMATCH, kv.ERROR_CODE_CANCELLED)
@@ -43,7 +45,8 @@ class Router:
     """Implements docs/reference/framed-protocol.md. All methods run on one event loop.
 
     Invariants:
-    - An unfinished call is in _calls, and either in one connection or in _delayed. It finishes exactly once.
+    - An unfinished call is in _calls, and in one connection, _delayed or its shard's waiting_calls. It finishes once.
+    - A tick visits only calls that are due, so those that wait for a failed shard delay no other.
     - All attempts of a write have one identity. Its expiry changes only while no attempt can have taken effect.
     - A write for which is_unknown is set never finishes as not applied, except with one of _DEFINITE_CODES.
     """
@@ -59,10 +62,11 @@ class Router:
         self._shards = [Shard(shard.node_ids) for shard in routing.shards]
         self._nodes: dict[int, Node] = {}
         self._connections: set[Connection] = set()
-        self._calls: set[Call] = set()
-        self._delayed: dict[Call, float] = {}
+        # _calls is ordered by deadline, and _delayed by the time of the next attempt.
+        self._calls, self._delayed = Schedule(), Schedule()
+        self._waiting_shards: set[Shard] = set()
         self._request_ids = itertools.count(1)
-        self._outstanding_size, self._retry_credit, self._earliest_deadline = 0, _INITIAL_RETRY_CREDIT, math.inf
+        self._outstanding_size, self._retry_credit = 0, _INITIAL_RETRY_CREDIT
         self._version, self._has_confirmed_time, self._time_offset_ms = -1, False, 0.0
         self._is_routing_stale, self._refresh_time = False, time.monotonic()
         self._discovery_task: asyncio.Task[None] | None = None
@@ -73,7 +77,7 @@ class Router:
     def start_call(self, call: Call) -> None:
         now = time.monotonic()
         call.shard = shard = self._shards[call.slot * len(self._shards) // SLOT_COUNT]
-        self._calls.add(call)
+        self._calls.add_call(call, call.deadline)
         self._outstanding_size += call.size + _CALL_OVERHEAD
         shard.outstanding_size += call.size + _CALL_OVERHEAD
         if error := self._refuse_call(call, now):
@@ -85,8 +89,6 @@ class Router:
             call.set_expiry(0 if is_undated else int(call.start_time * 1000 + self._time_offset_ms))
             if shard.time_epoch:
                 call.set_epoch(shard.time_epoch)
-        if call.deadline < self._earliest_deadline:
-            self._earliest_deadline = call.deadline
         self._start_ticks()
         self._send_attempt(call, now)
 
@@ -151,13 +153,13 @@ class Router:
         shard = call.shard
         node_id, call.term = shard.leader_id, shard.term
         if self.starting_feeds and any(map(call.may_use_prefix, self.starting_feeds.values())):
-            self._delayed[call] = now
-            return
+            return self._delayed.add_call(call, now)
         if call.accepts_follower:
             node_id = self._get_next_replica(shard, random.choice(shard.replica_ids), now)
         elif shard.is_leaderless:
             if now < shard.probe_times[call.is_read]:
-                self._delayed[call] = now
+                shard.waiting_calls[call.is_read][call] = None
+                self._waiting_shards.add(shard)
                 return
             shard.probe_times[call.is_read] = now + get_backoff(0, 0.08, 0.08)
         connection = self._connect_node(node_id, now)
@@ -235,13 +237,13 @@ class Router:
         if error.reason == kv.REFUSAL_REASON_ABANDONED:
             # The node overestimates the delay if this machine was suspended. Otherwise the deadline ends the call.
             connection.step_clock()
-            call.last_error, self._delayed[call] = error, now + get_backoff(call.failure_count, 0.01, 0.08)
-            call.failure_count += 1
+            self._delayed.add_call(call, now + get_backoff(call.failure_count, 0.01, 0.08))
+            call.last_error, call.failure_count = error, call.failure_count + 1
         elif error.code in _TRANSIENT_CODES:
             self._retry_call(call, connection.node.id, error, now)
         elif error.code == kv.ERROR_CODE_OVERLOADED and (call.is_unknown or self._take_retry(call, connection)):
-            call.last_error, self._delayed[call] = error, now + get_backoff(call.overload_count, 0.01, 0.32)
-            call.overload_count += 1
+            self._delayed.add_call(call, now + get_backoff(call.overload_count, 0.01, 0.32))
+            call.last_error, call.overload_count = error, call.overload_count + 1
         else:
             call.is_unknown &= outcome != kv.OUTCOME_NOT_APPLIED or error.code not in _DEFINITE_CODES
             self._fail_call(call, error)
@@ -280,7 +282,9 @@ class Router:
         if call.failure_count <= 2:
             self._send_attempt(call, now)
         else:
-            self._delayed[call] = now + get_backoff(call.failure_count - 3, 0.01, 0.08)
+            minimum = len(self._delayed) * _REPEAT_INTERVAL if error.reason in _CALL_REASONS else 0
+            delay = max(get_backoff(call.failure_count - 3, 0.01, 0.08), get_backoff(0, minimum, minimum))
+            self._delayed.add_call(call, now + delay)
 
     def _adopt_leaders(self, source: Connection, leaders: Sequence[kv.Leadership], now: float) -> None:
         changed_shards = set()
@@ -299,12 +303,13 @@ class Router:
     def _fail_call(self, call: Call, error: kv.Error) -> None:
         if call.connection:
             call.connection.remove_call(call)
-        self._delayed.pop(call, None)
+        self._delayed.remove_call(call)
+        call.shard.waiting_calls[call.is_read].pop(call, None)
         outcome = kv.OUTCOME_UNKNOWN if call.is_unknown else kv.OUTCOME_NOT_APPLIED
         self._finish_call(call, kv.Response(outcome=outcome, error=error))
 
     def _finish_call(self, call: Call, response: kv.Response) -> None:
-        self._calls.remove(call)
+        self._calls.remove_call(call)
         self._outstanding_size -= call.size + _CALL_OVERHEAD
         call.shard.outstanding_size -= call.size + _CALL_OVERHEAD
         call.release_credit()
@@ -314,25 +319,45 @@ class Router:
 
     def _run_tick(self) -> None:
         now = time.monotonic()
-        if now >= self._earliest_deadline:
-            for call in [call for call in self._calls if now >= call.deadline]:
-                cause = call.last_error or kv.Error(message="no response")
-                self._fail_call(call, kv.Error(code=kv.ERROR_CODE_TIMEOUT, reason=cause.reason, message=(
-                    f"the timeout of {call.deadline - call.start_time:.3f} s has passed: {cause.message}")))
-            self._earliest_deadline = min((call.deadline for call in self._calls), default=math.inf)
+        for call in self._calls.list_due_calls(now):
+            cause = call.last_error or kv.Error(message="no response")
+            self._fail_call(call, self._find_certificate_refusal(call.shard) or kv.Error(
+                code=kv.ERROR_CODE_TIMEOUT, reason=cause.reason,
+                message=f"the timeout of {call.deadline - call.start_time:.3f} s has passed: {cause.message}"))
         for connection in list(self._connections) if self.path.take_tick(now) else ():
             if connection.check_silence(now):
                 shards = {call.shard for call in (*connection.sent.values(), *connection.queued.values())}
                 for standby in filter(None, {self._connect_standby(shard, now) for shard in shards}):
                     standby.send_ping()
-        for call in [call for call, retry_time in self._delayed.items() if now >= retry_time]:
-            del self._delayed[call]
+        for shard in list(self._waiting_shards):
+            self._send_waiting_calls(shard, now)
+        for call in self._delayed.list_due_calls(now):
+            self._delayed.remove_call(call)
             self._send_attempt(call, now)
         if now - self._refresh_time >= (_MIN_REFRESH_INTERVAL if self._is_routing_stale else _REFRESH_INTERVAL):
             self._refresh_routing(now)
         self._timer = None
         if self._calls or any(connection.is_awaiting for connection in self._connections):
             self._start_ticks()
+
+    def _send_waiting_calls(self, shard: Shard, now: float) -> None:
+        for is_read, calls in enumerate(shard.waiting_calls):
+            while calls and (not shard.is_leaderless or now >= shard.probe_times[is_read]):
+                self._send_attempt(calls.popitem(last=False)[0], now)
+        if not any(shard.waiting_calls):
+            self._waiting_shards.remove(shard)
+
+    def _find_certificate_refusal(self, shard: Shard) -> kv.Error | None:
+        """Returns None unless a replica refuses the client's certificate, and none is connected."""
+        refusal = None
+        for node in filter(None, map(self._nodes.get, shard.replica_ids)):
+            if node.connection and node.connection.is_ready:
+                return None
+            if node.certificate_alert:
+                refusal = kv.Error(code=kv.ERROR_CODE_PERMISSION_DENIED, message=(
+                    f"node {node.id} refuses the client's certificate, which may be revoked or expired: "
+                    f"{node.certificate_alert}"))
+        return refusal
 
     def _refresh_routing(self, now: float) -> None:
         self._is_routing_stale, self._refresh_time = False, now

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.Condition;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import onelog.v1.Kv;
 
@@ -27,6 +28,7 @@ final class Connection {
   private static final int CREDIT_LIFETIME_MS = 1000;
   private static final long CLOCK_STEP_MS = 24 * 3600_000;
   private static final int HOT = 2;
+  private static final Pattern CERTIFICATE_ALERT = Pattern.compile("alert.*(certificate|unknown_ca)");
 
   final Node node;
   final Map<Long, Call> sent = new LinkedHashMap<>();
@@ -157,6 +159,9 @@ final class Connection {
   void close(String message) {
     if (!isClosed) {
       isClosed = true;
+      if (CERTIFICATE_ALERT.matcher(message).find()) {
+        node.certificateAlert = message;
+      }
       socket.close();
       detach(listCalls(), message);
     }
@@ -263,6 +268,7 @@ final class Connection {
       sessionNamespace = batch.getSessionNamespace();
       List.copyOf(queued.values()).forEach(this::bindSession);
       node.failureCount = 0;
+      node.certificateAlert = null;
       hasOutput.signal();
     }
     // A push is no answer, because it also arrives while TCP holds back the other direction.
@@ -284,7 +290,7 @@ final class Connection {
       Call call = sent.get(batch.getResponses(batch.getResponsesCount() - 1).getId());
       sendTime = call == null ? 0 : call.sendTime;
     }
-    router.path.addAnswer(sendTime, receiveTime, pingTime != 0);
+    router.path.addAnswer(node.id, sendTime, pingTime, receiveTime);
     silentTicks = 0;
     pingTime = 0;
   }

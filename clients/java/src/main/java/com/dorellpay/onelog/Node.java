@@ -8,6 +8,8 @@ final class Node {
   Connection connection;
   int failureCount;
   long redialTime = Long.MIN_VALUE;
+  /** Null unless the node has refused the client's certificate since its last answer. */
+  String certificateAlert;
 
   Node(int id, String address) {
     this.id = id;

@@ -6,8 +6,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,7 +26,8 @@ import onelog.v1.Kv.RefusalReason;
  *
  * <p>Invariants:
  * <ul>
- * <li>An unfinished call is in calls, and either in one connection or in delayed. It finishes exactly once.
+ * <li>An unfinished call is in calls, and in one connection, delayed or its shard's waitingCalls. It finishes exactly once.
+ * <li>A tick visits only calls that are due, so those that wait for a failed shard delay no other.
  * <li>All attempts of a write have one identity. Its expiry changes only while no attempt can have taken effect.
  * <li>A write for which isUnknown is set never finishes as not applied, except with one of DEFINITE_CODES.
  * </ul>
@@ -48,6 +47,8 @@ final class Router {
       Set.of(ErrorCode.ERROR_CODE_NOT_LEADER, ErrorCode.ERROR_CODE_UNAVAILABLE, ErrorCode.ERROR_CODE_TIMEOUT);
   private static final Set<RefusalReason> CALL_REASONS = Set.of(RefusalReason.REFUSAL_REASON_READ_FAILED,
       RefusalReason.REFUSAL_REASON_KEY_LOCKED, RefusalReason.REFUSAL_REASON_PARTICIPANT_FAILED);
+  /** The backoff after those reasons grows by this much for each delayed call, which bounds the rate of the repeats. */
+  private static final double REPEAT_INTERVAL_MS = 0.5;
   /** A refusal with one of these codes holds for all attempts. */
   private static final Set<ErrorCode> DEFINITE_CODES = Set.of(ErrorCode.ERROR_CODE_NOT_INTEGER, ErrorCode.ERROR_CODE_OVERFLOW,
       ErrorCode.ERROR_CODE_TOO_LARGE, ErrorCode.ERROR_CODE_IDEMPOTENCY_MISMATCH, ErrorCode.ERROR_CODE_CANCELLED);
@@ -64,13 +65,14 @@ final class Router {
   private final List<Shard> shards;
   private volatile Map<Integer, Node> nodes = Map.of();
   private final Set<Connection> connections = new HashSet<>();
-  private final Set<Call> calls = new LinkedHashSet<>();
-  private final Map<Call, Long> delayed = new LinkedHashMap<>();
+  /** calls is ordered by deadline, and delayed by the time of the next attempt. */
+  private final Schedule calls = new Schedule();
+  private final Schedule delayed = new Schedule();
+  private final Set<Shard> waitingShards = new HashSet<>();
   private List<Runnable> completions = new ArrayList<>();
   private long lastRequestId;
   private long outstandingSize;
   private int retryCredit = 20 * RETRY_COST;
-  private long earliestDeadline = Long.MAX_VALUE;
   private long version = -1;
   private boolean hasConfirmedTime;
   private long timeOffsetMs;
@@ -104,7 +106,7 @@ final class Router {
   Call startCall(Kv.Request request, long timeoutMs) {
     Call call = new Call(request, shards, timeoutMs);
     runLocked(() -> {
-      calls.add(call);
+      calls.addCall(call, call.deadline);
       outstandingSize += call.size + CALL_OVERHEAD;
       call.shard.outstandingSize += call.size + CALL_OVERHEAD;
       Kv.Error refusal = refuseCall(call);
@@ -118,7 +120,6 @@ final class Router {
         call.setExpiry(call.hasKey && !hasConfirmedTime ? 0 : call.startTime + timeOffsetMs);
         call.setEpoch(0);
       }
-      earliestDeadline = Math.min(earliestDeadline, call.deadline);
       hasWork.signal();
       sendAttempt(call, call.startTime);
     });
@@ -127,7 +128,7 @@ final class Router {
 
   void cancelCall(Call call) {
     runLocked(() -> {
-      if (calls.contains(call)) {
+      if (calls.hasCall(call)) {
         failCall(call, createError(ErrorCode.ERROR_CODE_TIMEOUT, "the caller has cancelled the call"));
       }
     });
@@ -148,7 +149,7 @@ final class Router {
     runLocked(() -> {
       isClosed = true;
       hasWork.signal();
-      List.copyOf(calls).forEach(call -> failCall(call, CLOSED_ERROR));
+      calls.listCalls().forEach(call -> failCall(call, CLOSED_ERROR));
       List.copyOf(connections).forEach(connection -> connection.close(CLOSED_ERROR.getMessage()));
     });
   }
@@ -215,7 +216,8 @@ final class Router {
     if (call.acceptsFollower) {
       nodeId = getNextReplica(shard, shard.replicaIds.get(ThreadLocalRandom.current().nextInt(shard.replicaIds.size())), now);
     } else if (shard.isLeaderless && now < shard.probeTimes[call.kind]) {
-      delayed.put(call, now);
+      waitingShards.add(shard);
+      shard.waitingCalls.get(call.kind).add(call);
       return;
     } else if (shard.isLeaderless) {
       shard.probeTimes[call.kind] = now + Timing.getBackoff(0, 80, 80);
@@ -292,12 +294,12 @@ final class Router {
       // The node overestimates the delay if this machine was suspended. Otherwise the deadline ends the call.
       connection.stepClock();
       call.lastError = error;
-      delayed.put(call, now + Timing.getBackoff(call.failureCount++, 10, 80));
+      delayed.addCall(call, now + Timing.getBackoff(call.failureCount++, 10, 80));
     } else if (TRANSIENT_CODES.contains(error.getCode())) {
       retryCall(call, connection.node.id, error, now);
     } else if (error.getCode() == ErrorCode.ERROR_CODE_OVERLOADED && (call.isUnknown || takeRetry(call, connection))) {
       call.lastError = error;
-      delayed.put(call, now + Timing.getBackoff(call.overloadCount++, 10, 320));
+      delayed.addCall(call, now + Timing.getBackoff(call.overloadCount++, 10, 320));
     } else {
       call.isUnknown &= outcome != Outcome.OUTCOME_NOT_APPLIED || !DEFINITE_CODES.contains(error.getCode());
       failCall(call, error);
@@ -344,7 +346,8 @@ final class Router {
     if (++call.failureCount <= 2) {
       sendAttempt(call, now);
     } else {
-      delayed.put(call, now + Timing.getBackoff(call.failureCount - 3, 10, 80));
+      long minMs = CALL_REASONS.contains(error.getReason()) ? (long) (delayed.countCalls() * REPEAT_INTERVAL_MS) : 0;
+      delayed.addCall(call, now + Math.max(Timing.getBackoff(call.failureCount - 3, 10, 80), Timing.getBackoff(0, minMs, minMs)));
     }
   }
 
@@ -362,7 +365,7 @@ final class Router {
         }
       }
     }
-    for (Call call : changedShards.isEmpty() ? List.<Call>of() : List.copyOf(calls)) {
+    for (Call call : changedShards.isEmpty() ? List.<Call>of() : calls.listCalls()) {
       Connection current = call.connection;
       if (changedShards.contains(call.shard) && current != null && current != source && current.node.id != call.shard.leaderId) {
         current.removeCall(call);
@@ -375,14 +378,15 @@ final class Router {
     if (call.connection != null) {
       call.connection.removeCall(call);
     }
-    delayed.remove(call);
+    delayed.removeCall(call);
+    call.shard.waitingCalls.get(call.kind).remove(call);
     Outcome outcome = call.isUnknown ? Outcome.OUTCOME_UNKNOWN : Outcome.OUTCOME_NOT_APPLIED;
     finishCall(call, Kv.Response.newBuilder().setOutcome(outcome).setError(error).build());
   }
 
   private void finishCall(Call call, Kv.Response response) {
     completions.add(() -> call.response.complete(response));
-    calls.remove(call);
+    calls.removeCall(call);
     outstandingSize -= call.size + CALL_OVERHEAD;
     call.shard.outstandingSize -= call.size + CALL_OVERHEAD;
     call.releaseCredit();
@@ -397,7 +401,7 @@ final class Router {
       try {
         runLocked(() -> runTick(Timing.getNow()));
         runLocked(() -> {
-          if (!isClosed && calls.isEmpty() && connections.stream().noneMatch(connection -> connection.isAwaiting)) {
+          if (!isClosed && calls.countCalls() == 0 && connections.stream().noneMatch(connection -> connection.isAwaiting)) {
             hasWork.awaitUninterruptibly();
           }
         });
@@ -408,14 +412,12 @@ final class Router {
   }
 
   private void runTick(long now) {
-    if (now >= earliestDeadline) {
-      for (Call call : calls.stream().filter(call -> now >= call.deadline).toList()) {
-        String cause = call.lastError.getMessage().isEmpty() ? "no response" : call.lastError.getMessage();
-        String message = "the timeout of " + (call.deadline - call.startTime) + " ms has passed: " + cause;
-        Kv.Error timeout = createError(ErrorCode.ERROR_CODE_TIMEOUT, message);
-        failCall(call, timeout.toBuilder().setReasonValue(call.lastError.getReasonValue()).build());
-      }
-      earliestDeadline = calls.stream().mapToLong(call -> call.deadline).min().orElse(Long.MAX_VALUE);
+    for (Call call : calls.listDueCalls(now)) {
+      String cause = call.lastError.getMessage().isEmpty() ? "no response" : call.lastError.getMessage();
+      String message = "the timeout of " + (call.deadline - call.startTime) + " ms has passed: " + cause;
+      Kv.Error.Builder timeout = createError(ErrorCode.ERROR_CODE_TIMEOUT, message).toBuilder();
+      Kv.Error refusal = findCertificateRefusal(call.shard);
+      failCall(call, refusal != null ? refusal : timeout.setReasonValue(call.lastError.getReasonValue()).build());
     }
     for (Connection connection : path.takeTick(now) ? List.copyOf(connections) : List.<Connection>of()) {
       if (connection.checkSilence(now)) {
@@ -423,13 +425,43 @@ final class Router {
         affectedShards.map(shard -> connectStandby(shard, now)).filter(Objects::nonNull).forEach(Connection::pingOnce);
       }
     }
-    for (Call call : delayed.keySet().stream().filter(call -> now >= delayed.get(call)).toList()) {
-      delayed.remove(call);
+    List.copyOf(waitingShards).forEach(shard -> sendWaitingCalls(shard, now));
+    for (Call call : delayed.listDueCalls(now)) {
+      delayed.removeCall(call);
       sendAttempt(call, now);
     }
     if (!isClosed && now - refreshTime >= (isRoutingStale ? MIN_REFRESH_INTERVAL_MS : REFRESH_INTERVAL_MS)) {
       refreshRouting(now);
     }
+  }
+
+  private void sendWaitingCalls(Shard shard, long now) {
+    for (int kind = Call.WRITE; kind <= Call.READ; kind++) {
+      Set<Call> waiting = shard.waitingCalls.get(kind);
+      while (!waiting.isEmpty() && (!shard.isLeaderless || now >= shard.probeTimes[kind])) {
+        Call call = waiting.iterator().next();
+        waiting.remove(call);
+        sendAttempt(call, now);
+      }
+    }
+    if (shard.waitingCalls.stream().allMatch(Set::isEmpty)) {
+      waitingShards.remove(shard);
+    }
+  }
+
+  /** Returns null unless a replica refuses the client's certificate, and none is connected. */
+  private Kv.Error findCertificateRefusal(Shard shard) {
+    Kv.Error refusal = null;
+    for (int nodeId : shard.replicaIds) {
+      Node node = nodes.get(nodeId);
+      if (node != null && node.connection != null && node.connection.isReady) {
+        return null;
+      } else if (node != null && node.certificateAlert != null) {
+        refusal = createError(ErrorCode.ERROR_CODE_PERMISSION_DENIED,
+            "node " + nodeId + " refuses the client's certificate, which may be revoked or expired: " + node.certificateAlert);
+      }
+    }
+    return refusal;
   }
 
   private void refreshRouting(long now) {

@@ -2,6 +2,7 @@ package com.dorellpay.onelog;
 
 import com.google.protobuf.ByteString;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 
@@ -21,6 +22,8 @@ final class Shard {
   /** While leaderId is only a guess, one write and one read per backoff are sent, at probeTimes[call.kind]. */
   boolean isLeaderless;
   final long[] probeTimes = new long[2];
+  /** The other calls wait here, by call.kind. */
+  final List<Set<Call>> waitingCalls = List.of(new LinkedHashSet<>(), new LinkedHashSet<>());
   /** Null, or the connection to another replica, which pushes the leader's successor. */
   Connection standby;
   /** A lost standby is replaced at this random time, so that not all clients dial at once, or after silence. */

@@ -1,0 +1,29 @@
+---
+kind: bug
+area: client
+status: current
+---
+# Calls that waited for a failed copyset slowed a client's other calls
+
+**Found by** an independent check by a model. A Python client sent 2,000 increments/s to a healthy copyset, and as many to one without a majority. The median of the former rose to 270 ms.
+
+## Causes
+
+1. In Python, Node and Java, every tick of 10 ms sent all calls of a leaderless shard through the router again. Once calls expired, it also scanned all of them twice for deadlines.
+2. A transaction with a [locked part](locked-key-fills-the-window.md) is refused at once, and each such call was repeated every 60 ms until its deadline.
+
+## Fix
+
+Deadlines and retry times are in a timer wheel, or a sorted map in Java. A heap would keep finished calls until their deadlines. The calls of a leaderless shard wait in a queue of that shard.
+After a refusal that concerns only the call's keys, the backoff is at least 0.5 ms for each delayed call, which is about 2,700 repeats/s in all.
+
+| Python, one run each on a busy host | Median before | After | p99 before | After |
+|---|---|---|---|---|
+| The load above, in its worst 5 s | 116 ms | 7 ms | 774 ms | 568 ms |
+| 1,000 transfers/s to a locked key, and 1,000 free writes/s | 375 ms | 4 ms | 1,072 ms | 323 ms |
+
+Most of the remaining p99 is Python's garbage collection of the 60,000 waiting tasks: without full collections it was 11 to 140 ms. A run without any collection had a median of 79 ms after 40 s, which was not examined.
+
+**Cost.** With 10,000 calls in a backoff, one that was refused for a lock is repeated up to 5 s after the lock has ended. New calls do not wait.
+
+**Tests.** The programs `lifecycle` of Python and Node count the attempts of ticks. Java has no such test. `TestLockedCalls_AreRepeatedAtABoundedRate` covers all three.
