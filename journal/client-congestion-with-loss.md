@@ -33,8 +33,25 @@ On real processes, 40 clients send 1,000 writes/s for 25 s to five leaders, thro
 
 The latest delay sufficed in the model, which has 45 links and no acknowledgements.
 
+## The other libraries
+
+Python, Node and Java got the rule later. 40 clients send 25,000 writes in 25 s to five nodes, with a timeout of 5 s. Without a limit they send about 2,000 packets/s.
+At 1,500 packets/s, none of the old libraries had an error. Each cell has the errors and dials of one run on a busy host:
+
+| Library | Packets/s, and the queue's length | Before | After |
+|---|---|---|---|
+| Python | 1,000 and 15 | 639 and 180 | 2 and 21 |
+| Java | 1,000 and 15 | 1,597 and 302 | 1 and 6 |
+| Node | 1,000 and 15 | 1,085 and 359 | 36 and 34 |
+| Node | 800 and 40 | 2,030 and 263 | 367 and 41 |
+| Node | 600 and 10 | 6,661 and 834 | 324 and 65 |
+
+Each library's program `lifecycle` tests the rule.
+
 ## Costs and what remains
 
 - A link that is cut within 2 s after a total loss of packets and its backoff is relayed after 2.8 to 5.1 s in the model, instead of 0.8 to 5.0 s. After 4 s it takes 0.8 to 1.1 s. A pushed failover does not wait for this.
 - **Under lasting loss, pings still add 15 to 20% to the batches on real processes,** and some calls time out.
-- The Python, Node and Java libraries do not have this rule. No run on separate machines has confirmed it.
+  `test/repro/lossy_link_times_out_calls.py` shows the timeouts.
+- No run on separate machines has confirmed the rule.
+- The other libraries do not delay their batches on a slow path. At 600 packets/s, Node lost 324 calls, and Go 0 and 9 in a similar load.
