@@ -39,7 +39,7 @@ All three had one cause: only the silent replica knew that it retained anything.
 
 That also covers a finished move that has kept one old replica of three, which had the same bug. The list does not follow the reports, because logs at their budget take turns in having the earliest entry.
 
-**Cost.** The drain of a named node that goes down waits for up to 10.5 minutes with one replica less. A reader that has really lost its log learns that later while a named node is down. The end of the retention takes further topologies.
+**Cost.** A named node that goes down during its drain is replaced only after the replacement delay, like any other. A reader that has really lost its log learns that later while a named node is down. The end of the retention takes further topologies.
 A controller of `992f56b7` ignores the list.
 
 The script passed in all three forms, and `TestFeed_KeepsItsCursorWhileTheLastReplicaFromBeforeAMoveIsDown` replaces it. Its four cases fail without the fix.
@@ -51,6 +51,9 @@ follows a transfer without a failure, so `RetainLog` never reached the new repli
 
 A periodic read in each feed would fetch the whole topology from several nodes. The feed's client takes that of its own node instead, which is one atomic load, and so does the publisher of cuts.
 `TestFeed_RetainsItsCursorOnReplicasThatAreNewerThanItsStart` fails without that.
+
+An independent check by a model found that this wait had no such bound at first, because a draining node never becomes dead. With a replacement delay of 20 s, a shard still had two replicas of three after 60 s, also during `node remove`. Without a feed, that took 6 s.
+Each new controller began the 10.5 minutes again. Now the plan also stores the downtimes of draining nodes, and the delay or a drain of a node that is down removes its name. The three cases of `TestFeed_DoesNotDelayTheReplacementOfARetainingNode` fail without that.
 
 ## Other tests
 

@@ -172,6 +172,9 @@ func (s *adminService) DrainNodes(ctx context.Context, request *adminv1.NodeSele
 		if err := checkNodeIDs(plan.Topology, request.NodeIds); err != nil {
 			return err
 		}
+		planner.RemoveRetainingNodes(plan.Topology.RetainingNodes, func(nodeID uint32) bool {
+			return slices.Contains(request.NodeIds, nodeID) && !planner.IsServing(planner.FindNode(plan.Topology, nodeID), survey.Statuses[nodeID])
+		})
 		// A repeated call finds the nodes draining or removed, and is not checked again.
 		isRepeated := true
 		for _, nodeID := range request.NodeIds {

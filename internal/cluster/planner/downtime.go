@@ -5,7 +5,6 @@ import (
 	"time"
 
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
-	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // The plan holds durations, not times, so no clock error shortens the replacement delay.
@@ -17,6 +16,10 @@ const (
 
 func (p *Planner) getStoredDowntime(nodeID uint32) time.Duration {
 	return time.Duration(p.plan.DowntimesMs[nodeID]) * time.Millisecond
+}
+
+func (p *Planner) exceedsReplacementDelay(node *nodeState, now time.Time) bool {
+	return !node.downSince.IsZero() && now.Sub(node.downSince) >= p.replacementDelay
 }
 
 // RecordDowntimes returns proposed with the nodes' present downtimes. If proposed is nil, it returns the current
@@ -31,7 +34,7 @@ func (p *Planner) RecordDowntimes(proposed *adminv1.Plan, now time.Time) *adminv
 				downtime = min(now.Sub(node.downSince), p.replacementDelay).Truncate(step)
 			}
 		}
-		if downtime > 0 && node.descriptor.State == nodev1.NodeDescriptor_STATE_ACTIVE {
+		if downtime > 0 && !isDead(node.descriptor) {
 			downtimes[id] = uint64(downtime.Milliseconds())
 		}
 	}

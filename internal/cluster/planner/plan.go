@@ -126,7 +126,7 @@ func (p *Planner) proposeNodes(now time.Time) (descriptors []*nodev1.NodeDescrip
 		node, next := p.nodes[current.Id], current.CloneVT()
 		p.adoptStore(node, next)
 		node.recordEvidence(next)
-		isOverdue := !node.downSince.IsZero() && now.Sub(node.downSince) >= p.replacementDelay
+		isOverdue := p.exceedsReplacementDelay(node, now)
 		switch {
 		case current.State == nodev1.NodeDescriptor_STATE_DEAD && node.isActive():
 			next.State = nodev1.NodeDescriptor_STATE_ACTIVE

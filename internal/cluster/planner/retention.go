@@ -17,6 +17,7 @@ import (
 //   - A topology that leaves a shard's retained entries to a minority of its replicas, by a move, names their nodes.
 //   - It names them until those entries are released, a majority has them, or the move has been over for maxReaderWait.
 //   - A named replica counts as retaining while it is silent, until its node is dead or replaced. No reader gives up meanwhile.
+//   - That never delays a replacement. A draining node, which does not become dead, loses its name after the replacement delay, and so does one that is drained while it is down.
 
 // maxReaderWait bounds that wait, which a reader that never advances would renew without end. It is two of the nodes' leases.
 const maxReaderWait = 10*time.Minute + 30*time.Second
@@ -133,6 +134,15 @@ func (p *Planner) selectRetainingNodes(id uint32, now time.Time) *nodev1.Placeme
 	}
 }
 
+// RemoveRetainingNodes removes the nodes with needsReplacement from a value of Topology.RetainingNodes. It changes no Placement.
+func RemoveRetainingNodes(retainingNodes map[uint32]*nodev1.Placement, needsReplacement func(nodeID uint32) bool) {
+	for id, named := range retainingNodes {
+		if slices.ContainsFunc(named.NodeIds, needsReplacement) {
+			retainingNodes[id] = &nodev1.Placement{NodeIds: slices.DeleteFunc(slices.Clone(named.NodeIds), needsReplacement)}
+		}
+	}
+}
+
 // proposeRetainingNodes returns Topology.RetainingNodes, and whether its change needs a topology of its own now.
 func (p *Planner) proposeRetainingNodes(now time.Time) (proposed map[uint32]*nodev1.Placement, hasChanged bool) {
 	proposed = map[uint32]*nodev1.Placement{}
@@ -141,5 +151,9 @@ func (p *Planner) proposeRetainingNodes(now time.Time) (proposed map[uint32]*nod
 			proposed[id] = named
 		}
 	}
+	RemoveRetainingNodes(proposed, func(nodeID uint32) bool {
+		node := p.nodes[nodeID]
+		return node != nil && node.descriptor.State == nodev1.NodeDescriptor_STATE_DRAINING && p.exceedsReplacementDelay(node, now)
+	})
 	return proposed, !now.Before(p.nextPublishTime) && !maps.Equal(proposed, p.plan.Topology.RetainingNodes)
 }

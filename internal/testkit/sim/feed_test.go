@@ -399,8 +399,13 @@ func TestFeed_KeepsItsCursorWhileAllReplicasMove(t *testing.T) {
 	}
 }
 
-// crashRetainingNode stops the only node of testedShard that is among oldIDs, and returns it.
-func (s *simulation) crashRetainingNode(admin *cluster.Client, oldIDs []uint32) *simNode {
+// drainAndCrashRetainingNode drains the first drainedCount of oldIDs. It then stops the only node of testedShard that is among oldIDs, and returns it.
+func (s *simulation) drainAndCrashRetainingNode(admin *cluster.Client, oldIDs []uint32, drainedCount int) *simNode {
+	require.NoError(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
+		return admin.DrainNodes(ctx, &adminv1.NodeSelection{NodeIds: oldIDs[:drainedCount]})
+	}))
+	require.NoError(s.t, admin.WaitForProgress(s.newAdminContext(), cluster.Progress.AwaitsOnlyReaders))
+	time.Sleep(5 * time.Second)
 	var crashed []*simNode
 	for _, member := range admin.TakeSurvey(s.ctx).Shards[testedShard].Membership.Members {
 		if slices.Contains(oldIDs, member.NodeId) {
@@ -430,12 +435,7 @@ func TestFeed_KeepsItsCursorWhileTheLastReplicaFromBeforeAMoveIsDown(t *testing.
 				admin, replica := s.requireAdminClient(s.adminDialer.Dial), s.readFirstCursor()
 				s.applyRequest(newPut(s.getKey(testedShard, "key"), "value"))
 				oldIDs := admin.GetTopology().Shards[testedShard].NodeIds
-				require.NoError(s.t, s.callAdmin(recoveryTimeout, func(ctx context.Context, admin adminv1.AdminClient) (*adminv1.Plan, error) {
-					return admin.DrainNodes(ctx, &adminv1.NodeSelection{NodeIds: oldIDs[:scenario.drainedCount]})
-				}))
-				require.NoError(s.t, admin.WaitForProgress(s.newAdminContext(), cluster.Progress.AwaitsOnlyReaders))
-				time.Sleep(5 * time.Second)
-				crashed := s.crashRetainingNode(admin, oldIDs)
+				crashed := s.drainAndCrashRetainingNode(admin, oldIDs, scenario.drainedCount)
 				if controller := s.monitor.findLatestLeader(keyspace.MetadataShard); scenario.changesController && controller != crashed {
 					controller.crashProcess(simdisk.ProcessCrash)
 					controller.startProcess()
@@ -458,6 +458,46 @@ func TestFeed_KeepsItsCursorWhileTheLastReplicaFromBeforeAMoveIsDown(t *testing.
 					admin.RefreshTopology(s.ctx, testedShard)
 					require.Empty(s.t, admin.GetTopology().RetainingNodes)
 				}
+				require.NoError(s.t, s.addNodes(recoveryTimeout, s.getEndpoints()...))
+			})
+		})
+	}
+}
+
+// A draining node never becomes dead.
+func TestFeed_DoesNotDelayTheReplacementOfARetainingNode(t *testing.T) {
+	const roundDuration, roundCount = 20 * time.Second, 3
+	for name, scenario := range map[string]struct {
+		drainedCount       int
+		replacementDelay   time.Duration
+		drainsAfterFailure bool
+	}{
+		"drain after the failure":          {2, time.Hour, true},
+		"repeated drain after the failure": {3, time.Hour, true},
+		"replacement delay":                {3, 30 * time.Second, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := newCopysetOptions()
+			options.nodeCount, options.shardCount, options.retentionBudget, options.replacementDelay = 8, 2, 64<<20, scenario.replacementDelay
+			runIdleCluster(t, options, func(s *simulation) {
+				s.createWorkload()
+				admin := s.requireAdminClient(s.adminDialer.Dial)
+				s.readFirstCursor()
+				oldIDs := admin.GetTopology().Shards[testedShard].NodeIds
+				crashed := s.drainAndCrashRetainingNode(admin, oldIDs, scenario.drainedCount)
+				if time.Sleep(5 * time.Second); scenario.drainsAfterFailure {
+					require.NoError(s.t, s.drainNode(recoveryTimeout, crashed))
+				}
+				// No controller observes the whole replacement delay.
+				for range roundCount {
+					time.Sleep(roundDuration)
+					controller := s.monitor.findLatestLeader(keyspace.MetadataShard)
+					controller.crashProcess(simdisk.ProcessCrash)
+					controller.startProcess()
+				}
+				time.Sleep(roundDuration)
+				require.NotContains(s.t, s.getPublishedNodes(testedShard), crashed.id)
+				crashed.startProcess()
 				require.NoError(s.t, s.addNodes(recoveryTimeout, s.getEndpoints()...))
 			})
 		})
