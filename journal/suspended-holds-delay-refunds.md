@@ -17,6 +17,7 @@ A stored position would need a new field, and must not pass a timer whose end a 
 | Before | 9.1, 20.8, 0.0 |
 | After | 0.1, 0.0, 0.0 |
 
-**What remains.** A hold that was due more than 5 s before the term began still follows the suspended ones, unless a request reads it. That takes an outage of its shard.
+**What remains.** A hold that was due more than 5 s before the term began still follows the suspended ones, unless a request reads it. That takes an outage of its shard. `TestExpectedFailure_SweepOfANewTermRunsAnOverdueTimerBeforeTheSuspendedOnes` shows it.
+Passing the earlier timers from the newest to the oldest would only move the delay to holds that were due before the suspended ones. A full fix has to store the timers of suspended records separately, which changes the format. Neither was tried.
 
 **Test.** `TestSweep_OfANewTermRunsRecentTimersBeforeItHasPassedTheSuspendedOnes`, with a mutation that restores the bug.

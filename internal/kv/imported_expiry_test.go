@@ -63,6 +63,27 @@ func TestSweep_OfANewTermRunsRecentTimersBeforeItHasPassedTheSuspendedOnes(t *te
 	require.Equal(t, fmt.Sprint(110_000+suspendedCount), string(shard.readRecord(refundKey).Value))
 }
 
+// The required behavior is a refund within a number of sweeps that does not depend on suspendedCount.
+func TestExpectedFailure_SweepOfANewTermRunsAnOverdueTimerBeforeTheSuspendedOnes(t *testing.T) {
+	const suspendedCount, sweepCount = 8 * maxExpiryCount, 6
+	for overdueMs, isRefunded := range map[uint64]bool{recentTimerAgeMs - 1000: true, recentTimerAgeMs + 1000: false} {
+		shard := newTestShard(t)
+		for index := range uint64(suspendedCount) {
+			shard.importHold(1, fmt.Sprint("{p}/imported/", index), 1+index)
+		}
+		shard.executeRequest(buildHold(t, "{p}/live", 60_000, 10_000))
+		shard.applyAll()
+		shard.restartShard()
+		shard.now += 60_000 + overdueMs
+		for range sweepCount {
+			shard.runSweep()
+		}
+		require.Equal(t, isRefunded, string(shard.readRecord(refundKey).Value) == "10000", "overdue by %d ms", overdueMs)
+		shard.sweepAll()
+		require.Equal(t, "10000", string(shard.readRecord(refundKey).Value))
+	}
+}
+
 func TestImportedPut_DoesNotSuspendAResumedRecordAgain(t *testing.T) {
 	shard := newTestShard(t)
 	shard.importHold(1, "{p}/resumed", 1)
