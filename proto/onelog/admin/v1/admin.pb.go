@@ -34,7 +34,7 @@ type Plan struct {
 	// By node ID, the requests per second at which that node was saturated as the
 	// leader of a copyset that is still spread. Format version 2.
 	SaturationRates map[uint32]uint64 `protobuf:"bytes,4,rep,name=saturation_rates,json=saturationRates,proto3" json:"saturation_rates,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	// By node ID, for how long controllers have seen an active node down. The next
+	// By node ID, for how long controllers have seen an active or draining node down. The next
 	// controller continues the replacement delay from there. Format version 4.
 	DowntimesMs map[uint32]uint64 `protobuf:"bytes,5,rep,name=downtimes_ms,json=downtimesMs,proto3" json:"downtimes_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The copysets from before the first node became dead. Any value is safe, so
