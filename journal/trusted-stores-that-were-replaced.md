@@ -36,3 +36,20 @@ replica is not condemned for being unlisted, but taken back. From format version
   replica was not built, because the stores that were replaced before format version 3 have no revocations.
 
 A metadata group that is trusted below format version 6 has no epoch, so a revocation still stops it until `recover`. That was not tested.
+
+## The command refuses beside a silent majority
+
+An independent check by a model ran these cases on ten real processes. Replaced stores kept serving. A shard that had moved away served the lost value for 0.5 s and 0.9 s
+without any fault, and for as long as the trusted nodes were paused. `status --check` passed during that pause, because they were drained in the lost topology.
+`2b6dd385` served it too, and then erased the trusted replicas with all 12 keys written since the trust.
+
+While the metadata group has no leader, `trust-disks` now applies the rule of `recover`, and refuses if the silent nodes can be a majority of a shard. Starting them then loses no write:
+`TestTrustDisks_RefusesWhileSilentNodesCanBeAMajority`, which fails without the check.
+
+**Cost.** The command also refuses when no disk is old, for example with two zones of a large cluster down. Those addresses cannot answer, so `--ignore-silent-nodes` overrides it.
+An old topology does not name the nodes that were added later, so it cannot count them. Starting the silent nodes beside old copies of a shard that had not moved made the copies `damaged`,
+so the runbook stops the copies first.
+
+**A second trust** of copies from before the first skips from the same replica ID, so the lost history stays the later one (`TestExpectedFailure_SecondTrustOutranksTheFirst`).
+After rebuilds the shard stopped. After a move, both histories still served 30 s later. Skipping 1,024 IDs per second of the epoch's time would order them, but was not built,
+because `recover` would need another rank for a replica that is not loaded.

@@ -25,6 +25,7 @@ waits for "onelog resume". Without --accept-data-loss, the command only lists th
 	}
 	flags := addAdminFlags(command, changeTimeout)
 	acceptsLoss := command.Flags().Bool("accept-data-loss", false, "let the waiting replicas vote")
+	ignoresSilentNodes := command.Flags().Bool("ignore-silent-nodes", false, "continue although the nodes that do not answer can be a majority of a shard")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		shardIDs, err := parseIDs("shard", arguments)
 		if err != nil {
@@ -51,7 +52,7 @@ waits for "onelog resume". Without --accept-data-loss, the command only lists th
 		}
 		if *acceptsLoss {
 			tolerateOutputErrors(command)
-			waiting, err = admin.TrustDisksUntilLed(command.Context(), survey, shardIDs)
+			waiting, err = admin.TrustDisksUntilLed(command.Context(), survey, shardIDs, *ignoresSilentNodes)
 			if slices.ContainsFunc(waiting, isDataReplica) {
 				fmt.Fprintln(command.ErrOrStderr(), resumeAdvice)
 			}

@@ -145,6 +145,20 @@ func pollTopology(ctx context.Context, topology *nodev1.Topology, getStatus stat
 	return survey
 }
 
+// FindSilentMajority returns the nodes that have not answered with their stores if they can be a majority of a shard, or else nil. Without
+// the metadata group, the survey's topology and memberships may be outdated, and such nodes may have taken over a shard.
+func (s *Survey) FindSilentMajority() (silentIDs []uint32) {
+	for _, descriptor := range s.Topology.Nodes {
+		if status := s.Statuses[descriptor.Id]; status == nil || status.State == nodev1.NodeStatus_STATE_STARTING {
+			silentIDs = append(silentIDs, descriptor.Id)
+		}
+	}
+	if len(silentIDs) <= int(s.Topology.ReplicaCount)/2 {
+		return nil
+	}
+	return silentIDs
+}
+
 // GetAddress returns the client address of a node of the topology.
 func (s *Survey) GetAddress(nodeID uint32) string {
 	return planner.FindNode(s.Topology, nodeID).GetClientAddress()

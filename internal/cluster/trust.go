@@ -102,8 +102,9 @@ func (c *Client) TrustDisks(ctx context.Context, survey *Survey, waiting []Shard
 // TrustDisksUntilLed repeats TrustDisks until the given shards have had a leader, and returns the trusted replicas. Without
 // shardIDs it covers the shards that have none in the first survey. A replica of a starting node reports its wait only later.
 // It trusts no node that is missing from the first survey, and no disk of a shard whose majority is down.
+// Unless ignoresSilentNodes is set, it trusts no disk while checkNoSilentMajority fails.
 // Below format.EpochVersion it trusts the metadata group first, and raises the format version before it trusts a data shard.
-func (c *Client) TrustDisksUntilLed(ctx context.Context, survey *Survey, shardIDs []uint32) (trusted []ShardProblem, err error) {
+func (c *Client) TrustDisksUntilLed(ctx context.Context, survey *Survey, shardIDs []uint32, ignoresSilentNodes bool) (trusted []ShardProblem, err error) {
 	trusted, shardIDs = []ShardProblem{}, slices.Clone(shardIDs)
 	firstStatuses := survey.Statuses
 	if len(shardIDs) == 0 {
@@ -129,6 +130,11 @@ func (c *Client) TrustDisksUntilLed(ctx context.Context, survey *Survey, shardID
 			report := &survey.Shards[replica.ShardID]
 			return !planner.HasMajority(report.Membership, func(voter *nodev1.Member) bool { return report.FindReplica(voter) != nil })
 		})
+		if len(waiting) > 0 && !ignoresSilentNodes {
+			if err := checkNoSilentMajority(survey); err != nil {
+				return retry.MarkPermanent(err)
+			}
+		}
 		advice := `start a majority of their nodes, or see "onelog recover"`
 		isDataReplica := func(replica ShardProblem) bool { return replica.ShardID != keyspace.MetadataShard }
 		if format.GetVersion(survey.Topology) < format.EpochVersion && slices.ContainsFunc(waiting, isDataReplica) {
@@ -157,6 +163,16 @@ func (c *Client) TrustDisksUntilLed(ctx context.Context, survey *Survey, shardID
 		return fmt.Errorf("%d shards, such as %d, have no leader after the disks of %d replicas were trusted: %s", len(shardIDs), shardIDs[0], len(trusted), advice)
 	})
 	return trusted, err
+}
+
+// checkNoSilentMajority fails if a shard may have a majority on nodes that its waiting replicas do not know as voters.
+// That majority would serve beside the trusted one.
+func checkNoSilentMajority(survey *Survey) error {
+	if silentIDs := survey.FindSilentMajority(); silentIDs != nil && !survey.Shards[keyspace.MetadataShard].HasConfirmedLeader() {
+		return fmt.Errorf("nodes %v do not answer, and if the waiting disks are old, a shard may have moved to them with all its writes: "+
+			"if none is old, start those nodes or add --ignore-silent-nodes; otherwise follow docs/runbooks/waiting-for-trust-disks.md", silentIDs)
+	}
+	return nil
 }
 
 var errFormatRaised = errors.New("the format version has risen, but no disk of a data shard was trusted yet")

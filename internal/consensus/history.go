@@ -35,7 +35,8 @@ func AppendTermStart(starts []*nodev1.TermStart, index, term uint64) []*nodev1.T
 // nodev1.RecoveryGap, because a recovery ranks a replica that is not loaded by its ID.
 const epochReplicaIDGap = 1 << 10
 
-// renumberHistory returns the membership from the first entry of an epoch on, which has term. It is later than each lost one.
+// renumberHistory returns the membership from the first entry of an epoch on, which has term. It is later than each lost one
+// that has no further epoch.
 func renumberHistory(membership *nodev1.Membership, term uint64) *nodev1.Membership {
 	membership = membership.CloneVT()
 	membership.HistoryNumber = term

@@ -131,16 +131,9 @@ func (r *Recovery) checkNodeAnswers(nodeID uint32) error {
 	return nil
 }
 
-// checkTopologyIsCurrent precedes the recovery of the metadata group. Without that group, the survey's topology and
-// memberships may be outdated, and silent nodes that they do not name as voters may have taken over a shard.
+// checkTopologyIsCurrent precedes the recovery of the metadata group.
 func checkTopologyIsCurrent(survey *cluster.Survey) error {
-	var silentIDs []uint32
-	for _, descriptor := range survey.Topology.Nodes {
-		if status := survey.Statuses[descriptor.Id]; status == nil || status.State == nodev1.NodeStatus_STATE_STARTING {
-			silentIDs = append(silentIDs, descriptor.Id)
-		}
-	}
-	if len(silentIDs) > int(survey.Topology.ReplicaCount)/2 {
+	if silentIDs := survey.FindSilentMajority(); silentIDs != nil {
 		return fmt.Errorf("each of nodes %v %w, and they may be a majority under a newer topology: start them, or %s", silentIDs, errNoAnswer, SilentNodeAdvice)
 	}
 	return nil

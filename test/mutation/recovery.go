@@ -51,7 +51,7 @@ var recoveryMutations = []mutation{
 	},
 	{
 		name:         "recovery_from_outdated_topology",
-		replacements: []replacement{{"internal/recovery/plan.go", "len(silentIDs) > int(survey.Topology.ReplicaCount)/2", "len(silentIDs) < 0"}},
+		replacements: []replacement{{"internal/cluster/survey.go", "len(silentIDs) <= int(s.Topology.ReplicaCount)/2", "len(silentIDs) >= 0"}},
 		tests:        []testName{nameSimulationTest("TestRecover_RebuildsTheMetadataGroupOnlyIfTheSilentNodesAreNoMajorityOfAShard")},
 	},
 	{

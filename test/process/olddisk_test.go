@@ -94,6 +94,35 @@ func TestTrustDisks_RefusesShardsWhoseVotersAreInOtherDirectories(t *testing.T) 
 	c.RequireFailure("give shards 0 1 no majority", "trust-disks", "--accept-data-loss")
 }
 
+// The silent nodes have every write of shard 1, and would serve it beside the old disks.
+func TestTrustDisks_RefusesWhileSilentNodesCanBeAMajority(t *testing.T) {
+	t.Parallel()
+	c := &testCluster{Cluster: clustertest.Start(t, devcluster.Options{NodeCount: 8, ShardCount: 1}), t: t}
+	allIDs, copiedIDs := []uint32{1, 2, 3, 4, 5, 6, 7, 8}, c.WaitHealthy().Shards[1].Placement[:3]
+	c.RequireSuccess("incr", "counter")
+	c.applyToNodes(c.Pause, copiedIDs...)
+	copyPaths := map[uint32]string{}
+	for _, nodeID := range copiedIDs {
+		copyPaths[nodeID] = c.copyDirectory(nodeID)
+	}
+	c.applyToNodes(c.Resume, copiedIDs...)
+	c.RequireSuccess(append([]string{"node", "drain"}, clustertest.FormatIDs(copiedIDs...)...)...)
+	c.RequireSuccess("incr", "counter")
+	c.applyToNodes(c.Kill, allIDs...)
+	for nodeID, path := range copyPaths {
+		require.NoError(t, os.RemoveAll(c.GetDataDirectory(nodeID)))
+		require.NoError(t, os.Rename(path, c.GetDataDirectory(nodeID)))
+	}
+	c.applyToNodes(c.Restart, copiedIDs...)
+	c.WaitUntil("the copies of shard 1 wait", func(status *cluster.Status) bool {
+		return len(slices.DeleteFunc(status.WaitingReplicas, func(waiting cluster.ShardProblem) bool { return waiting.ShardID != 1 })) == len(copiedIDs)
+	})
+	c.RequireFailure("a shard may have moved to them", "trust-disks", "--accept-data-loss", "1")
+	c.applyToNodes(c.Restart, slices.DeleteFunc(allIDs, func(nodeID uint32) bool { return slices.Contains(copiedIDs, nodeID) })...)
+	c.WaitHealthy()
+	require.Equal(t, "2", strings.TrimSpace(c.RequireSuccess("get", "counter")))
+}
+
 // startCopies starts copies of stopped nodes at unused addresses, and returns their client addresses.
 func (c *testCluster) startCopies() (endpoints []string) {
 	// The nodes of a second cluster reserve the addresses.

@@ -63,7 +63,7 @@ func TestTrustDisks_FailsWhileAShardHasNoLeaderAndOmitsALateNode(t *testing.T) {
 func (s *simulation) trustDisksUntilLed(shardIDs ...uint32) error {
 	return s.runAsOperator(s.ctx, time.Minute, func(ctx context.Context, admin *cluster.Client) error {
 		ctx = cluster.WithRetryPolicy(ctx, cluster.RetryPolicy{Timeout: 20 * time.Second})
-		_, err := admin.TrustDisksUntilLed(ctx, admin.TakeSurvey(ctx), shardIDs)
+		_, err := admin.TrustDisksUntilLed(ctx, admin.TakeSurvey(ctx), shardIDs, true)
 		return err
 	})
 }

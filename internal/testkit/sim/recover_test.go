@@ -146,7 +146,7 @@ func TestRecover_NamesTrustDisksIfTheMetadataGroupWaits(t *testing.T) {
 		s.startNodes()
 		admin := s.requireAdminClient(s.adminDialer.Dial)
 		require.ErrorContains(s.t, s.recoverShards(admin), "onelog trust-disks")
-		_, err := admin.TrustDisksUntilLed(s.newAdminContext(), admin.TakeSurvey(s.ctx), []uint32{0})
+		_, err := admin.TrustDisksUntilLed(s.newAdminContext(), admin.TakeSurvey(s.ctx), []uint32{0}, false)
 		require.NoError(s.t, err)
 		require.NoError(s.t, s.recoverShards(admin))
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/recovery"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -185,6 +186,35 @@ func TestExpectedFailure_ShardThatHadMovedAwayServesNoAbandonedValue(t *testing.
 		f.healNetwork()
 		time.Sleep(10 * time.Second)
 		f.rebuildMissingNodes()
+	})
+}
+
+// Both epochs skip from the same replica ID, so the lost history is the later one. The required behavior is that followRunbook passes.
+func TestExpectedFailure_SecondTrustOutranksTheFirst(t *testing.T) {
+	trustAndReplace := func(f *trustedFleet) {
+		f.crashNodes(simdisk.PowerLoss, f.nodes...)
+		f.monitor.allowRecovery(f.nodes...)
+		for _, machine := range f.getOtherNodes(f.missing...) {
+			machine.startProcess()
+		}
+		time.Sleep(3 * time.Second)
+		require.NoError(f.t, f.trustDisksUntilLed(f.trustedShardIDs...))
+		f.startNodes()
+		f.waitUntilHealthy()
+		f.replaceTrustedStores()
+	}
+	runTrustedFleet(t, 5, lastShardID, trustAndReplace, func(f *trustedFleet) {
+		for _, machine := range f.intact {
+			machine.startProcess()
+		}
+		time.Sleep(10 * time.Second)
+		f.replaceMachines(f.missing...)
+		time.Sleep(10 * time.Second)
+		require.False(f.t, f.trusted[0].requireStatus().Ready)
+		_, err := f.recoverWithOptions(recovery.SourceOptions{})
+		require.NoError(f.t, err)
+		f.waitUntilHealthy()
+		f.requireValues()
 	})
 }
 
