@@ -38,6 +38,14 @@ A throttled leader stays if its followers' compactions are behind too, because t
 An independent check by a model showed the outage again in the simulation: with debt on all nodes, one follower down, a cut link and the leader's disk hung, no shard took writes during the 14 s of the faults.
 The exception now applies only while no entry waits for a commit. `TestCompactionDebt_KeepsNoLeaderWhoseDiskHangs` fails without that.
 
+## Terms that end before the check
+
+The same check cut the leader from two followers, and dropped its packets of over 500 bytes to a third, which was cut from two other nodes itself. That connection carried votes, failed at the first entries and was dialed again.
+The leader lost its majority and won the next election every 0.4 s, so no term lasted until a check. On real processes, writes stopped for over 5 s in 4 of 10 runs, and for 12.9 s at most. The code before the rule above did so too.
+
+A leader that loses its majority before the first commit of its term now resigns like a stalled one. The longest outage of 10 runs was 1.6 s. If no other voter can win, that election comes 2 to 3 s later.
+`TestLeader_AbstainsAfterItLosesItsMajorityBeforeItsFirstCommit` fails without it.
+
 ## Mixed releases
 
 The reports use fields that `992f56b7` ignores, so they need no format version. A follower of that release is assumed to reach all voters, unless the shard lacks space. On real processes, with two and with four followers of

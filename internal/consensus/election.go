@@ -183,6 +183,9 @@ func (g *Group) HandlePeerChange(link Link, up bool) {
 		return
 	}
 	switch {
+	case g.leader != nil && !up && !g.HasLiveMajority() && !g.leader.isReady:
+		// The connection may carry votes but no entries. This replica would then win each election, in terms too short for tickStall.
+		g.resignStalledLeadership()
 	case g.leader != nil && !up && !g.HasLiveMajority():
 		// The others are electing a leader. Requests that stayed here would learn of it only by their timeout.
 		g.stepDown()

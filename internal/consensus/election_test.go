@@ -125,6 +125,28 @@ func TestLeader_StepsDownWhenItLosesItsMajority(t *testing.T) {
 	require.False(t, g.hosts[1].replica.IsLeader())
 }
 
+// A connection with a wrong MTU carries votes, fails at the first entries, and is dialed again at once.
+func TestLeader_AbstainsAfterItLosesItsMajorityBeforeItsFirstCommit(t *testing.T) {
+	g := newTestGroup(t, 3)
+	replica := g.hosts[1].replica
+	g.startCampaign(1)
+	g.runUntilIdle(func(m wire.Message) bool { return m.Kind != kindAppend })
+	require.True(t, replica.IsLeader())
+	g.downNodeIDs = []uint32{2, 3}
+	g.reportLoss(2, 1)
+	g.downNodeIDs = nil
+	replica.HandlePeerChange(testLink{g, 2}, true)
+	isElectedWithin := func(tickCount int) bool {
+		for range tickCount {
+			replica.Tick()
+			g.runUntilIdle(func(m wire.Message) bool { return m.From == 1 || m.Kind != kindPreVote })
+		}
+		return replica.IsLeader()
+	}
+	require.False(t, isElectedWithin(abstentionTicks-1))
+	require.True(t, isElectedWithin(stableTicks+1))
+}
+
 func TestFollower_NamesTheCandidateUntilItsFirstEntry(t *testing.T) {
 	g, _ := newFailoverGroup(t)
 	require.NoError(t, g.hosts[1].replica.TransferLeadership(2))

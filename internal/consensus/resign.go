@@ -112,7 +112,7 @@ func (g *Group) isIdleVoter(voter *member, round uint64) bool {
 		(g.leader.stall.lacksCommit || !g.sharesCompactionDebt(voter))
 }
 
-// resignStalledLeadership follows a transfer that has failed. Unlike resignLeadership, it does not wait for the disk.
+// resignStalledLeadership leaves the next election to the other voters. Unlike resignLeadership, it does not wait for the disk.
 func (g *Group) resignStalledLeadership() {
 	g.stepDown()
 	g.election.abstentionTicksLeft = abstentionTicks
