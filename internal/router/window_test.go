@@ -61,7 +61,9 @@ func TestSubmit_ReturnsALockedKeyInsteadOfKeepingAFullWindow(t *testing.T) {
 				a.Apply()
 				return
 			}
-			time.AfterFunc(time.Second, func() { a.Reply(request.NewRefusal(0, request.NewRefusalError(request.ReasonKeyLocked, "mock failure"))) })
+			time.AfterFunc(time.Second, func() {
+				a.Reply(request.NewRefusal(0, request.NewRefusalError(request.ReasonKeyLocked, "mock failure")))
+			})
 		})
 		responses := f.submitWrites(1, windowCallCount, time.Minute)
 		time.Sleep(1500 * time.Millisecond)
