@@ -31,7 +31,11 @@ func TestHotSlot_FollowsTheSlotWithMostWaitingWrites(t *testing.T) {
 			first, last := uint16(100+rand.N(60_000)), uint16(100+rand.N(60_000))
 			hot.RecordWrite(slices.Values([]uint16{first, slot, first, last}), latency, &others)
 		}
-		require.Equal(t, step.isHotExpected, slices.Equal(hot.GetSlots(), []uint32{uint32(step.slot)}), "%+v", step)
+		var expectedSlots []uint32
+		if step.isHotExpected {
+			expectedSlots = []uint32{uint32(step.slot)}
+		}
+		require.ElementsMatch(t, expectedSlots, hot.GetSlots(), "%+v", step)
 	}
 }
 
