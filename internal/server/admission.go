@@ -26,6 +26,8 @@ type caller struct {
 	flows *clientFlows
 	// getInputLag is nil unless an event loop reads the requests.
 	getInputLag func() time.Duration
+	// memoryWaitTime is the sum of that loop's waits for memory for this caller, up to the latest transit delay.
+	memoryWaitTime time.Duration
 	// clientID is the last session ID, and boundClientID its form for the principal. Only admitRequest uses them.
 	clientID, boundClientID uint64
 }
@@ -38,8 +40,8 @@ type requestBatch struct {
 	view *clusterView
 	// sentAt is the server's uptime from which the timeouts count, and readAt that of the decoding.
 	sentAt, readAt time.Duration
-	// socketDelay is the part of the time between them that the node has caused.
-	socketDelay time.Duration
+	// socketDelay is the part of the time between them that the node's loop has caused, and memoryDelay the part that its memory budget has.
+	socketDelay, memoryDelay time.Duration
 	// deadline is 0, or the server's uptime at which a request without timeout_ms ends.
 	deadline time.Duration
 	// clientLoad is the number of the client's unanswered requests, with this batch.
@@ -55,6 +57,8 @@ type requestBatch struct {
 // calls is an empty buffer, which it returns for reuse.
 func (b *requestBatch) startExchanges(exchanges []exchange, calls []node.Call, now time.Duration) []node.Call {
 	b.readAt, b.socketDelay = now, b.getSocketDelay(now-b.sentAt)
+	b.memoryWaitTime = min(b.memoryWaitTime, now-b.sentAt)
+	b.memoryDelay = min(b.memoryWaitTime, now-b.sentAt-b.socketDelay)
 	for index := range exchanges {
 		e := &exchanges[index]
 		e.batch, e.account, e.clientLimit = b, b.connection.memory.Results, e.message.MaxResultSize

@@ -65,6 +65,8 @@ type framedConnection struct {
 type memoryGrant struct {
 	account *budget.Account
 	size    int64
+	// requestedAt is the server's uptime at the start of the wait.
+	requestedAt time.Duration
 	// result has capacity 1.
 	result chan error
 }
@@ -137,6 +139,7 @@ func (f *framedConnection) updatePause() bool {
 func (f *framedConnection) acquireMemory(account *budget.Account, size int64) bool {
 	if f.grant != nil {
 		err := <-f.grant.result
+		f.caller.memoryWaitTime += f.server.getUptime() - f.grant.requestedAt
 		if f.grant = nil; err != nil {
 			f.endInput(err)
 		}
@@ -145,7 +148,7 @@ func (f *framedConnection) acquireMemory(account *budget.Account, size int64) bo
 	if account.TryAcquire(size) {
 		return true
 	}
-	grant := &memoryGrant{account: account, size: size, result: make(chan error, 1)}
+	grant := &memoryGrant{account: account, size: size, requestedAt: f.server.getUptime(), result: make(chan error, 1)}
 	f.grant = grant
 	f.server.group.Go(func() {
 		// The connection's overhead covers what a paused socket buffers.

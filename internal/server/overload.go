@@ -32,6 +32,9 @@ const (
 	loadSampleCount  = 256
 	// A caller is light with at most 1/lightLoadDivisor of the requests in progress that the callers of other forwarded requests have.
 	lightLoadDivisor = 4
+	// Without credits, a wait for memory is a backlog only above 1/memoryDelayDivisor of the timeout, or above maxIgnoredMemoryDelay.
+	// The start of a closed loop is read gradually from paused sockets, and would otherwise be taken for a surge.
+	memoryDelayDivisor, maxIgnoredMemoryDelay = 4, 10 * time.Second
 )
 
 type unaryClient struct {
@@ -98,14 +101,21 @@ func (e *exchange) selectController() (*admission.Controller, admission.Request)
 		Client: &b.flows.shared, Shard: e.countedShard, IsRead: e.isRead, TransitDelay: b.socketDelay,
 		Size: int(e.payloadSize), OperationCount: len(e.message.Operations),
 	}
-	if deadline := e.getDeadline(); deadline != 0 {
-		arrived.Timeout = deadline - b.readAt + b.socketDelay
-	}
+	controller := &b.server.controllers.shared
 	if e.isHot {
-		arrived.Client = &b.flows.hot
-		return &b.server.controllers.hot.Controller, arrived
+		controller, arrived.Client = &b.server.controllers.hot.Controller, &b.flows.hot
 	}
-	return &b.server.controllers.shared, arrived
+	deadline, ignoredDelay := e.getDeadline(), maxIgnoredMemoryDelay
+	if deadline != 0 {
+		ignoredDelay = min(ignoredDelay, (deadline-b.sentAt)/memoryDelayDivisor)
+	}
+	if b.memoryDelay > ignoredDelay || controller.HasCredits() {
+		arrived.TransitDelay += b.memoryDelay
+	}
+	if deadline != 0 {
+		arrived.Timeout = deadline - b.readAt + arrived.TransitDelay
+	}
+	return controller, arrived
 }
 
 // enterController reports whether the first local attempt may start now. Otherwise it has refused the request, or the bulkGate has it.

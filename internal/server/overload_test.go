@@ -467,3 +467,39 @@ func offerLightLoad(t *testing.T, send sendFunc) *loadResult {
 	light.pending.Wait()
 	return light
 }
+
+// newLargeWriteSender sends writes of which the smallest memory budget holds under 0.4 s, so a longer backlog is in paused sockets.
+func newLargeWriteSender(t *testing.T, c *servertest.Cluster, timeout time.Duration) sendFunc {
+	clients := make([]*client.Client, 60)
+	for index := range clients {
+		clients[index] = c.NewClient(client.Config{})
+	}
+	return func(_ context.Context, key string, done func(onelogv1.Outcome)) {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		operations := slices.Repeat([]*onelogv1.Operation{{Type: request.Put, Key: []byte(key), Value: make([]byte, 32)}}, 100)
+		clients[rand.N(len(clients))].Submit(ctx, &onelogv1.Request{Operations: operations}, func(response *onelogv1.Response) {
+			cancel()
+			done(response.Outcome)
+		})
+	}
+}
+
+func TestOverload_CausesNoTimeoutWhileRequestsWaitForMemory(t *testing.T) {
+	runTest(t, func(t *testing.T, c *servertest.Cluster) {
+		c.SetHandler(newLimitedHandler())
+		result := offerLoad(t, newLargeWriteSender(t, c, 3*time.Second), 3*capacityPerMs, 3*time.Second)
+		result.pending.Wait()
+		require.Zero(t, result.unknownCount)
+		require.Less(t, result.getP99(), 2*time.Second)
+		require.Greater(t, len(result.latencies), capacityPerMs*3000*8/10)
+	})
+}
+
+func TestOverload_IsNotInferredFromABurstThatWaitsForMemory(t *testing.T) {
+	runTest(t, func(t *testing.T, c *servertest.Cluster) {
+		c.SetHandler(newLimitedHandler())
+		result := offerLoad(t, newLargeWriteSender(t, c, 30*time.Second), 50*capacityPerMs, 30*time.Millisecond)
+		result.pending.Wait()
+		require.Zero(t, result.refusedCount+result.unknownCount)
+	})
+}
