@@ -25,7 +25,8 @@ For a vanished machine, `TCP_USER_TIMEOUT` would also end a consumer that reads 
 
 **Not fixed.** HTTP, gRPC and the libraries of `992f56b7` have no acknowledgements, so the node cannot tell a batch in their buffers from one that was processed. That is a known issue.
 
-**Cost.** At most 8 batches, or 4 MiB, per round trip. A slow consumer sees fewer of the cuts that others see.
+**Cost.** At most 8 batches, or 4 MiB, per round trip. A slow consumer sees fewer of the cuts that others see. On a loaded host, three alternating runs on 5 nodes caught up at 0.95, 0.71 and 0.91 million changes/s before,
+and at 0.51, 0.90 and 1.11 million after, which shows no difference beyond the noise. No link with a long round trip was measured.
 
 The scripts now give a lag of 0.8 s after 8 minutes, and free the feeds after 65 s (paused) and 61 s (vanished, HTTP).
 Without the fix, `TestFeed_BoundsTheLagOfAConsumerWithAConstantCostPerBatch` has lags of 29 s and 70 s, and `TestFeed_RetainsTheCursorOfASlowConsumerFromItsAcknowledgement`,
