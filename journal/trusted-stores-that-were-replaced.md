@@ -35,7 +35,7 @@ replica is not condemned for being unlisted, but taken back. From format version
 - A trusted plan can overtake the version of a topology that it has not seen, and then condemns the stores that only that topology names. Exempting every store with an unrevoked
   replica was not built, because the stores that were replaced before format version 3 have no revocations.
 
-A metadata group that is trusted below format version 6 has no epoch, so a revocation still stops it until `recover`. That was not tested.
+A metadata group that is trusted below format version 6 has no epoch, so a revocation still stops it until `recover`. In one run on ten real processes the data shard kept serving, and `recover` lost nothing.
 
 ## The command refuses beside a silent majority
 
