@@ -27,3 +27,9 @@ A guess is that a full replica falls behind its sources, so that `acceptState` r
 A shard that is large enough may have the same outage without the limit. That was not measured.
 
 **Test.** `test/repro/merged_repair_ignores_snapshot_rate.py` is an expected failure.
+
+Its first version sometimes ended with "no replica was repaired", in 1 of 44 runs that reached the damage on a busy host. Its preload ended about when level 0 was compacted, so a flipped bit could hit a compacted block.
+That block's gap covers all log indexes, and the next flush's gap starts at 0, so the gaps of all replicas shared an index, which [stops a repair](overlapping-damage.md). A shorter preload moved the compaction, and failed in 2 of 3 runs.
+The script now flushes values until each of the last five has its own table on every node.
+
+The script also passed if a busy host held the repair below 2 MiB/s. Six runs on one core came within a factor of two of that. A quarter of the data at a quarter of the rate leaves four times the margin.
