@@ -25,5 +25,6 @@ After a refusal that concerns only the call's keys, the backoff is at least 0.5 
 Most of the remaining p99 is Python's garbage collection of the 60,000 waiting tasks: without full collections it was 11 to 140 ms. A run without any collection had a median of 79 ms after 40 s, which was not examined.
 
 **Cost.** With 10,000 calls in a backoff, one that was refused for a lock is repeated up to 5 s after the lock has ended. New calls do not wait.
+With 1,000 calls in flight, three alternating runs on a busy host show no cost beyond their spread: 19,000 to 21,000 calls/s before and 17,000 to 23,000 after in Python, 35,000 to 67,000 and 37,000 to 64,000 in Node, and 75,000 to 111,000 and 75,000 to 119,000 in Java.
 
 **Tests.** The programs `lifecycle` of Python and Node count the attempts of ticks. Java has no such test. `TestLockedCalls_AreRepeatedAtABoundedRate` covers all three.

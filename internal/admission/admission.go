@@ -76,8 +76,11 @@ type growth struct {
 	adoptedAge time.Duration
 }
 
+// isNewlyAdopted holds until the first sample. One that precedes the first adopted request would end the growth.
+func (g *growth) isNewlyAdopted() bool { return g.duration == 0 && g.adoptedAge > 0 }
+
 func (g *growth) addSample(ended period) {
-	if g.duration == 0 && g.adoptedAge > 0 {
+	if g.isNewlyAdopted() {
 		// The first requests have waited behind those of the other Controller, which is no stall.
 		g.adoptedAge += ended.duration
 	}

@@ -109,7 +109,7 @@ func (b *backlog) finishInterval(duration time.Duration, hasCredits bool) (isOve
 	b.current.duration += duration
 	b.markStalledShards(b.current.servedCount > 0)
 	ended := b.current
-	if ended.servedCount == 0 && b.activeCount > 0 && b.socketDelay < queueDelay {
+	if ended.servedCount == 0 && (b.activeCount > 0 || b.detector.growth.isNewlyAdopted()) && b.socketDelay < queueDelay {
 		// The node is stalled, and not too busy. The whole stall becomes one sample.
 		return false
 	}
