@@ -31,7 +31,9 @@ of that shard, and each run repeats those puts before its first line and after i
 | Return the history number | A node of format 5 returns 0, so an upgrade during an import into a recovered cluster would look like a loss. The epoch is 0 in both |
 
 That costs one write per shard at the end of a run, and one at the start of a resumed one. Throughput was not measured. The import also fails after a `trust-disks` that has lost nothing.
-The command of format 5 does not notice `trust-disks`. By reading, no other user of the gap has the mistake: backups, exports and feeds compare history numbers and terms, an erasure is state of its shard,
+The command of format 5 does not notice `trust-disks`, which is a known issue. Its checkpoint has no epochs, and an independent check by a model resumed one with no record left: exit status 0, with its line lost.
+Such a run now asks all shards first (`TestImport_ChecksAllShardsForACheckpointWithoutEpochs`). With a certificate for some prefixes, it has keys only for the shards of the remaining lines.
+By reading, no other user of the gap has the mistake: backups, exports and feeds compare history numbers and terms, an erasure is state of its shard,
 a session is lost together with its write, and `bench` and the controller ask about a TTL delay and a plan that only `recover` changes.
 
 **Tests.** `TestImport_NeitherSucceedsNorResumesAcrossTrustDisks`, `TestImport_NeitherSucceedsNorResumesAcrossARecovery` and `TestImport_SucceedsAfterItsOnlyEndpointHasStopped`.

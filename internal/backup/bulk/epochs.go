@@ -51,8 +51,13 @@ func (l *lane) writeToKnownShards(ctx context.Context, line numberedRecord) erro
 	return l.writeBatches(ctx, records)
 }
 
-// checkEpochs returns ErrRecovered if a shard of the epochTable has another epoch now.
+// checkEpochs returns ErrRecovered if a shard of the epochTable has another epoch now. It adds all shards to an
+// incomplete table, unless the import is restricted.
 func (l *lane) checkEpochs(ctx context.Context) error {
-	err := l.writeToKnownShards(ctx, numberedRecord{record: record{versionCounter: request.MinVersionCounter}})
+	counter := numberedRecord{record: record{versionCounter: request.MinVersionCounter}}
+	err := l.writeToKnownShards(ctx, counter)
+	if err == nil && !l.epochs.IsComplete && len(l.epochs.Shards) < int(l.shardCount) {
+		err = l.raiseCounters(ctx, counter)
+	}
 	return replaceLineNumber(err, "check the shards for lost lines")
 }
