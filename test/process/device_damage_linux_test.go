@@ -40,7 +40,7 @@ func (d loopDevice) visitFiles(t *testing.T, visit func(*os.File)) {
 }
 
 // damageValue flips a bit in each stored copy of value, after it has loaded the intact files into the page cache.
-func (d loopDevice) damageValue(t *testing.T, value []byte) {
+func (d loopDevice) damageValue(t *testing.T, value []byte) (isInTable bool) {
 	// A pattern can be split between two blocks of the device, but two adjacent ones cannot both be.
 	patterns := map[string]bool{string(value[1024:1040]): true, string(value[1040:1056]): true}
 	d.visitFiles(t, func(file *os.File) {
@@ -48,6 +48,7 @@ func (d loopDevice) damageValue(t *testing.T, value []byte) {
 		require.NoError(t, err)
 		if offset := bytes.Index(engine.RemoveSalt(file.Name(), bytes.Clone(stored)), value[1024:1056]); offset >= 0 {
 			patterns[string(stored[offset:][:16])], patterns[string(stored[offset+16:][:16])] = true, true
+			isInTable = isInTable || filepath.Ext(file.Name()) == ".sst"
 		}
 	})
 	image, err := os.OpenFile(d.ImagePath, os.O_RDWR, 0)
@@ -70,6 +71,7 @@ func (d loopDevice) damageValue(t *testing.T, value []byte) {
 		}
 	}
 	require.Positive(t, flipCount)
+	return isInTable
 }
 
 func (c *testCluster) putRandomValue(key string, size int) []byte {
@@ -119,7 +121,7 @@ func TestSetReplicas_FindsDamageThatThePageCacheHides(t *testing.T) {
 				})
 			}
 			for _, device := range devices {
-				device.damageValue(t, value)
+				require.True(t, device.damageValue(t, value) || !isFlushed, "no table has the flushed value")
 			}
 
 			c.RequireSuccess("set-replicas", "3")
