@@ -19,7 +19,7 @@ const (
 	// loadBytes is the size of one read of a shard's entries for a snapshot's log tail or a checksum.
 	loadBytes = 512 << 10
 	// maxSharedLoadBytes bounds one read for all lagging shards, and so the time in which the worker sends its result.
-	maxSharedLoadBytes = 2 << 20
+	maxSharedLoadBytes = 512 << 10
 	// separateLoadBytes is the size of the read for the oldest request, if the shared read has omitted it.
 	separateLoadBytes = 16 << 10
 	// catchUpBudgetDivisor gives the share of the memory budget for each kind.
