@@ -187,6 +187,8 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | backup | [An archive reported restore points that could not be restored](archive-confirms-its-storage.md) | current |
 | backup | [An archive records its end, and a manifest has one successor](archive-end-and-manifest-chain.md) | current |
 | backup | [The loss of a cluster lost far more than 5 s](archive-progress-is-a-restore-point.md) | current |
+| backup | [A gap in one shard's log stopped the archiving of all others](archive-stops-during-a-gap.md) | current |
+| backup | [`backup --check` called an intact archive damaged during a prune](check-beside-prune.md) | current |
 | backup | [`backup`, `export` and `verify` failed although every shard served](commands-under-faults.md) | current |
 | backup | [An export had an expiry that no import accepts](export-beyond-year-9999.md) | current |
 | backup | [An import skipped the lines that a recovery had lost](import-across-recovery.md) | current |
@@ -200,10 +202,12 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | client | [A client's failure detection kept its own network saturated](client-congestion-collapse.md) | current |
 | client | [A client measured its path by the connection that had lost no packet](client-congestion-with-loss.md) | open |
 | client | [Reused versions](reused-versions.md) | current |
+| client | [The calls of a revoked client ended as timeouts](revoked-certificate-looks-like-timeout.md) | current |
 | client | [Requests that did not route around one fault](routing-around-one-link.md) | current |
 | client | [The Go client kept a draining stream that had become silent](silent-draining-stream.md) | current |
 | client | [After a partition, writes waited for TCP's retransmission](stalled-connection-after-partition.md) | current |
 | client | [The transfer example created and stranded money](transfer-example.md) | current |
+| client | [Calls that waited for a failed copyset slowed a client's other calls](waiting-calls-slow-the-client.md) | current |
 | clients | [The libraries' timeouts and limits failed under faults](libraries-disagree-on-timeouts.md) | current |
 | clients | [Libraries dropped arguments, and kept the caller's buffer](libraries-drop-arguments.md) | current |
 | clients | [Python's client hung at exit, after a fork and in a signal handler](python-waits-without-bound.md) | current |
@@ -226,6 +230,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | consensus | [A peer that keeps reconnecting blocks the activation of all replicas](slow-peer-blocks-activation.md) | current |
 | consensus | [A snapshot overwrites a diverged replica](snapshot-divergence.md) | current |
 | consensus | [A snapshot waited for a peer that was known to be down](snapshot-silent-peer.md) | current |
+| consensus | [A leader that could not commit blocked a healthy majority](stalled-leader-blocks-majority.md) | current |
 | consensus | [A leader that could not serve kept its shards, and looked healthy](unfit-nodes.md) | current |
 | damage | [Repairs that failed, or stalled other keys](blocked-repairs.md) | current |
 | damage | [A damaged last frame passed as a torn write](damaged-last-frame.md) | current |
@@ -252,8 +257,11 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | damage | [The check before an erasure missed damage that only a restart reads](verification-misses-cached-damage.md) | current |
 | damage | [A zeroed metadata file condemned the store](zeroed-metadata.md) | current |
 | docs | [Pages of the manual contradicted each other and the product](manual-contradictions.md) | open |
+| feed | [A job of small erasures stopped all cuts](erasures-stop-cuts.md) | current |
 | feed | [The feed lacked what the manual's recipes need](feed-lacks-what-recipes-need.md) | current |
 | feed | [Consumers silently missed or repeated changes](feed-misses-or-repeats-changes.md) | current |
+| feed | [Rebuilding all of a shard's nodes in turn expires a young cursor](rebuilds-expire-cursors.md) | open |
+| feed | [A consumer with a constant cost per batch fell behind without bound](slow-consumers-fall-behind.md) | current |
 | feed | [Cursors that were seconds old expired](young-cursors-expire.md) | current |
 | fleet | [`node add` succeeded before a new disk was adopted](add-succeeds-before-adoption.md) | current |
 | fleet | [One cut link blocked a repair](controller-relay.md) | current |
@@ -297,19 +305,24 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | monitoring | [A fatal error hung on a full socket](crash-relay.md) | current |
 | monitoring | [`status` said "Writes work" while every write was refused](headline-follows-leaders.md) | current |
 | monitoring | [Health checks passed while voters waited for snapshots](lagging-voter-health.md) | current |
-| monitoring | [The status page showed old text as current, and chance as hot shards](misleading-status-page.md) | open |
+| monitoring | [The status page showed old text as current, and chance as hot shards](misleading-status-page.md) | current |
 | monitoring | [A node that cannot forward stays ready](ready-without-forwarding.md) | current |
 | monitoring | [An older refresh overwrote the engine's statistics](stale-engine-stats.md) | current |
 | overload | [A bulk load drove a slower follower out of the log](bulk-pacing.md) | current |
 | overload | [A busy participant bypassed admission control](busy-participant.md) | current |
 | overload | [Open streams locked out other clients, and administrative messages had no charge](calls-share-by-certificate.md) | current |
+| overload | [A bulk load left its compactions to the payments](compaction-debt.md) | current |
 | overload | [A mild overload stayed at the fixed limits without credits](fixed-limit-without-credits.md) | current |
+| overload | [The handler queue refused nothing at a lasting wait of 60 ms](handler-queue-limit.md) | current |
 | overload | [One overloaded copyset made clients shed requests for healthy ones](healthy-copyset-sheds.md) | current |
 | overload | [The queue of a shared account delayed other keys, and its onset wasted begun transactions](hot-queue.md) | current |
+| overload | [A slot that became hot forgot the age of its slowdown](hot-slot-forgets-the-slowdown.md) | current |
 | overload | [Large transactions used up the budget for calls](large-calls-fill-the-budget.md) | current |
 | overload | [Holds that expired together slowed all writes](mass-expiry.md) | current |
+| overload | [A node whose memory for requests was full gave no credits](memory-wait-hides-overload.md) | current |
 | overload | [One client blocked a node for all others](one-client-blocks-node.md) | current |
 | overload | [Session tables and catch-up caches were outside the memory budget](replica-memory.md) | current |
+| overload | [Two equally busy accounts made clients shed all other keys](several-hot-slots.md) | current |
 | overload | [One slow flush stopped every shard of its worker](slow-shard-flush.md) | current |
 | overload | [An overload of transactions can time out before credits begin](slow-shards-count-as-stalled.md) | open |
 | overload | [An overload caused elections](slow-target-of-a-transfer.md) | current |
@@ -324,6 +337,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | overload | [A preferred leader never got its shard while all replicas were throttled](throttled-preferred-leader.md) | current |
 | overload | [Certificates with few roles could stall a node, lock out its clients or exhaust its memory](uncharged-and-partial-messages.md) | current |
 | overload | [An overload with gaps in its arrivals was never limited](uneven-overload.md) | current |
+| overload | [One certificate could exhaust a node's memory with unread responses, or hold all its connections or feeds](unread-responses-and-busy-connections.md) | current |
 | performance | [`bench` reported wrong answers on a correct, recovered cluster](bench-rejects-delayed-expiry.md) | current |
 | performance | [What idle nodes and waiting clients cost](cost-of-waiting.md) | current |
 | performance | [One client's reads did not saturate a leader](one-client-reads.md) | current |
@@ -360,6 +374,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | recovery | [`backup --from-survivors` ignored a survivor at a new address](survivor-at-a-new-address.md) | current |
 | recovery | [`trust-disks` began no history on disks of format version 5](trusted-disks-of-format-5.md) | current |
 | recovery | [Trusted nodes advised erasing the intact nodes of other copysets](trusted-nodes-and-other-copysets.md) | current |
+| recovery | [A returning node stopped the shards of trusted stores that had been replaced](trusted-stores-that-were-replaced.md) | open |
 | recovery | [A recovery left an unreachable node unfenced](unnamed-unreachable-node.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [A repeated `recover` was refused after `node add`](unplaced-voters-block-recover.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [The controller erased a lost store that returned unreadable](unreadable-lost-store-erased.md) | current |
@@ -371,6 +386,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | retries | [A retry that was late by a step back applied again](call-age.md) | current |
 | retries | [A clock that was a few seconds ahead let a repeat apply again](calls-dated-by-a-later-clock.md) | current |
 | retries | [A node without cluster time dated a call by its wall clock](calls-dated-by-a-wall-clock.md) | current |
+| retries | [A step of the wall clock within 5 s of a node's start ended its keyed writes as unknown](clock-step-after-start.md) | current |
 | retries | [A write applied after a paused node had declined its repeat](decline-after-a-pause.md) | current |
 | retries | [A repeat within its retention ended as unknown](decline-dated-by-a-later-clock.md) | current |
 | retries | [A write applied after its repeat was declined](decline-in-grace-period.md) | current |
@@ -383,7 +399,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | retries | [A node's local attempt escaped the limit of half of the retention](local-attempt-before-forwarding.md) | current |
 | retries | [A session write across a renamed certificate](renamed-certificate.md) | current |
 | retries | [A renewal raced with the encoding of an earlier attempt](renewal-races-with-encoding.md) | current |
-| retries | [A repeat within its retention ends as unknown if a later clock has dated it](repeat-dated-by-a-later-node.md) | open |
+| retries | [A repeat within its retention ends as unknown if a later clock has dated it](repeat-dated-by-a-later-node.md) | current |
 | retries | [A repeat shortly before the end of its retention ended as unknown](repeat-near-retention-end.md) | superseded by [repeat-dated-on-arrival](repeat-dated-on-arrival.md) |
 | retries | [A repeat with a longer retention applied again](repeat-with-longer-retention.md) | current |
 | retries | [A request that waited across a pause was dated too late](request-dates-after-a-pause.md) | current |
@@ -449,9 +465,12 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | time | [A record returned after a stale read had found it expired](stale-read-revival.md) | current |
 | time | [After a restart, some shards added 10 s to new TTLs](starting-voter-lengthens-ttl.md) | current |
 | time | [The wall clock of a starting node ended TTLs](starting-wall-clock.md) | current |
+| time | [Suspended holds delayed other refunds after each election](suspended-holds-delay-refunds.md) | current |
 | time | [One running node did not keep a large cluster's time](time-of-running-node.md) | current |
 | time | [An unreadable block of the clock leads stopped every start](unreadable-clock-leads.md) | current |
 | time | [A change of voters shortened TTLs](voter-change-shortens-ttl.md) | current |
 | transactions | [A decline saw half of another transaction](decline-at-one-instant.md) | current |
+| transactions | [Due holds of one locked account made other transfers fail](due-holds-exhaust-call-budget.md) | current |
+| transactions | [Requests for one locked key failed the writes of free keys](locked-key-fills-the-window.md) | current |
 | transactions | [A stale read omitted acknowledged credits for as long as a partition lasted](stale-read-old-intent.md) | current |
 | transactions | [Requests that waited for a failed shard stopped healthy keys](waiters-of-stuck-holders.md) | current |
