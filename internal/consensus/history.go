@@ -31,16 +31,12 @@ func AppendTermStart(starts []*nodev1.TermStart, index, term uint64) []*nodev1.T
 	return slices.Delete(starts, dropped, dropped+1)
 }
 
-// epochReplicaIDGap exceeds the replicas that the lost entries can have added. It stays far below
-// nodev1.RecoveryGap, because a recovery ranks a replica that is not loaded by its ID.
-const epochReplicaIDGap = 1 << 10
-
-// renumberHistory returns the membership from the first entry of an epoch on, which has term. It is later than each lost one
-// that has no further epoch.
+// renumberHistory returns the membership from the first entry of an epoch on, which has term. It is later than each lost one,
+// also of an epoch that membership precedes. The sum covers a clock that is behind.
 func renumberHistory(membership *nodev1.Membership, term uint64) *nodev1.Membership {
 	membership = membership.CloneVT()
 	membership.HistoryNumber = term
-	membership.NextReplicaId += epochReplicaIDGap
+	membership.NextReplicaId = max(membership.NextReplicaId+format.ReplicaIDsPerSecond, format.GetEpochReplicaID(membership.Version, term))
 	return membership
 }
 

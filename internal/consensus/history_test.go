@@ -2,9 +2,11 @@ package consensus
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/format"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -31,5 +33,21 @@ func TestDetectSnapshotDivergence_ComparesTheLastCommittedEntryWithEachTermStart
 		state := &nodev1.AppliedState{Index: start.Index + 100, Term: start.Term, TermStarts: []*nodev1.TermStart{start}}
 		require.Equal(t, test.isExpected, r.DetectSnapshotDivergence(state), "%+v", test)
 		require.Equal(t, !test.isExpected, r.IsActive())
+	}
+}
+
+func TestRenumberHistory_OrdersEpochsAndRecoveriesByTime(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	getRecoveryVersion := func(recoveryTime time.Time) uint64 { return uint64(recoveryTime.Unix()) * format.VersionsPerSecond }
+	for _, version := range []uint64{1, nodev1.RecoveryGap + 1, getRecoveryVersion(now.AddDate(-1, 0, 0))} {
+		copied := &nodev1.Membership{Version: version, NextReplicaId: version + 5}
+		lost := renumberHistory(copied, format.ChooseNextEpoch(0, now))
+		lost = renumberHistory(lost, format.ChooseNextEpoch(0, now.Add(time.Minute)))
+		lost.Version += 300
+		lost.NextReplicaId += 100
+		trusted := renumberHistory(copied, format.ChooseNextEpoch(0, now.Add(2*time.Minute)))
+		require.True(t, trusted.IsLaterThan(lost), "version %d", version)
+		require.Less(t, trusted.NextReplicaId, getRecoveryVersion(now.Add(3*time.Minute)))
+		require.True(t, renumberHistory(trusted, format.ChooseNextEpoch(0, time.Time{})).IsLaterThan(trusted), "a clock that is behind")
 	}
 }

@@ -17,6 +17,12 @@ const (
 	epochShift = 28
 	// maxEpochSeconds keeps a wrong clock from overflowing the 62 bits that an entry has for its term.
 	maxEpochSeconds = 1 << 33
+
+	// VersionsPerSecond converts the Unix time of a recovery to its membership version and first replica ID. It is that
+	// of earlier releases, whose versions a later recovery must exceed.
+	VersionsPerSecond = 1 << 30
+	// ReplicaIDsPerSecond exceeds the rate at which a shard adds replicas.
+	ReplicaIDsPerSecond = 1 << 10
 )
 
 // ChooseNextEpoch returns the first term of an epoch that follows both term and now.
@@ -32,6 +38,13 @@ func BeginsEpoch(previousTerm, term uint64) bool { return term>>epochShift > pre
 
 // GetEpochTime returns the time at which the epoch of term was chosen, or a later one.
 func GetEpochTime(term uint64) time.Time { return time.Unix(int64(term>>epochShift), 0) }
+
+// GetEpochReplicaID returns the lowest next replica ID in the epoch of term, for a membership with membershipVersion. It grows with
+// the time since the last recovery, so it exceeds the IDs of the earlier epochs, and is below those of a later recovery.
+func GetEpochReplicaID(membershipVersion, term uint64) uint64 {
+	recoverySeconds := membershipVersion / VersionsPerSecond
+	return recoverySeconds*VersionsPerSecond + (max(GetEpoch(term), recoverySeconds)-recoverySeconds)*ReplicaIDsPerSecond
+}
 
 // HasTrustedReplica reports whether one of a store's replicas is in an epoch, and not revoked. If topology no longer lists that
 // store, trust-disks has accepted the loss of its replacement, and the store can have the only copies of the later writes.

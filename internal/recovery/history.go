@@ -2,24 +2,22 @@ package recovery
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/format"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
-const (
-	// versionsPerSecond is that of earlier releases, whose versions a later recovery must exceed.
-	versionsPerSecond = 1 << 30
-	// maxVersionSeconds keeps a wrong clock from overflowing a version.
-	maxVersionSeconds = 1 << 33
-)
+// maxVersionSeconds keeps a wrong clock from overflowing a version.
+const maxVersionSeconds = 1 << 33
 
 // raiseVersion exceeds highestKnown by planner.RecoveryGap or more. The time also puts it above
 // the versions of an earlier recovery of which no running node knows.
 func raiseVersion(highestKnown uint64, now time.Time) uint64 {
-	seconds := max(uint64(min(max(now.Unix(), 0), maxVersionSeconds)), (highestKnown+planner.RecoveryGap)/versionsPerSecond+1)
-	return seconds * versionsPerSecond
+	seconds := max(uint64(min(max(now.Unix(), 0), maxVersionSeconds)), (highestKnown+planner.RecoveryGap)/format.VersionsPerSecond+1)
+	return seconds * format.VersionsPerSecond
 }
 
 // chooseHistoryNumber returns the number that is also the version of the fence, and the version and the first replica ID
@@ -50,6 +48,23 @@ func getHistoryPosition(replica *nodev1.ReplicaStatus) historyPosition {
 		position.membershipVersion = origin.MembershipVersion
 	}
 	return position
+}
+
+// inferMembershipVersion ranks a replica that is not loaded. An epoch raises replica IDs but no version, so an ID that an
+// epoch can have assigned after the version of a loaded candidate shows no later recovery.
+func inferMembershipVersion(replica *nodev1.ReplicaStatus, candidates []candidate) uint64 {
+	var versions []uint64
+	for _, other := range candidates {
+		version := other.position.membershipVersion
+		if other.Status.Membership != nil && !planner.IsSuperseded(replica.ReplicaId, version) &&
+			!planner.IsSuperseded(format.GetEpochReplicaID(version, replica.LastTerm), replica.ReplicaId) {
+			versions = append(versions, version)
+		}
+	}
+	if len(versions) == 0 {
+		return replica.ReplicaId
+	}
+	return slices.Max(versions)
 }
 
 // compareTo returns a positive number if p is more recent than other.

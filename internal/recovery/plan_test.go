@@ -8,6 +8,7 @@ import (
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
+	"github.com/dorellpay/onelog/internal/format"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -76,4 +77,34 @@ func TestChooseHistoryNumber_ExceedsThatOfAnEarlierRecovery(t *testing.T) {
 		}
 	})
 	require.True(t, planner.IsSuperseded(earlier, recovery.chooseHistoryNumber(now)))
+}
+
+// The replica that is not loaded was added in an epoch, so its ID is far above every membership version.
+func TestSelectSource_DistinguishesTheReplicaIDsOfEpochsAndRecoveries(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	term, laterVersion := format.ChooseNextEpoch(0, now), raiseVersion(1, now.Add(time.Minute))
+	for _, version := range []uint64{1, planner.RecoveryGap + 1, raiseVersion(1, now.AddDate(-1, 0, 0))} {
+		epochReplicaID := format.GetEpochReplicaID(version, term)
+		for _, testCase := range []struct {
+			name                                     string
+			loadedVersion, unloadedID, unloadedIndex uint64
+			expectedError                            error
+		}{
+			{"equal logs", version, epochReplicaID, 10, nil},
+			{"longer unloaded log", version, epochReplicaID, 11, errSourceDamaged},
+			{"loaded replica of a later recovery", laterVersion, epochReplicaID, 11, nil},
+			{"unloaded replica of a later recovery", version, laterVersion, 9, errSourceDamaged},
+		} {
+			survey := &cluster.Survey{
+				Topology: &nodev1.Topology{Nodes: []*nodev1.NodeDescriptor{{Id: 1}, {Id: 2}}},
+				Statuses: map[uint32]*nodev1.NodeStatus{1: {}, 2: {}},
+				Shards: []planner.ShardReport{{Replicas: []planner.Replica{
+					{NodeID: 1, Status: &nodev1.ReplicaStatus{LastTerm: term, LastIndex: 10, Membership: &nodev1.Membership{Version: testCase.loadedVersion}}},
+					{NodeID: 2, Status: &nodev1.ReplicaStatus{LastTerm: term, LastIndex: testCase.unloadedIndex, ReplicaId: testCase.unloadedID, Damage: "state"}},
+				}}},
+			}
+			_, err := (&sourceSelector{}).selectSource(t.Context(), survey, 0)
+			require.ErrorIs(t, err, testCase.expectedError, "%s, version %d", testCase.name, version)
+		}
+	}
 }

@@ -74,6 +74,11 @@ func listCandidates(survey *cluster.Survey, shardID uint32) (candidates []candid
 			sizeBytes: survey.Statuses[replica.NodeID].LargestShardBytes + max(replica.Status.MemtableBytes, replica.Status.UnflushedBytes),
 		})
 	}
+	for index, c := range candidates {
+		if c.Status.Membership == nil {
+			candidates[index].position.membershipVersion = inferMembershipVersion(c.Status, candidates)
+		}
+	}
 	return candidates
 }
 

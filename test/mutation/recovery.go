@@ -36,7 +36,7 @@ var recoveryMutations = []mutation{
 	},
 	{
 		name:         "epoch_skips_no_replica_ids",
-		replacements: []replacement{{"internal/consensus/history.go", "epochReplicaIDGap = 1 << 10", "epochReplicaIDGap = 0"}},
+		replacements: []replacement{{"internal/format/term.go", "ReplicaIDsPerSecond = 1 << 10", "ReplicaIDsPerSecond = 0"}},
 		tests:        []testName{nameSimulationTest("TestTrustDisks_KeepsServingFromReplacedStores")},
 	},
 	{

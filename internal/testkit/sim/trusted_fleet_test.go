@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
-	"github.com/dorellpay/onelog/internal/recovery"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -189,33 +188,32 @@ func TestExpectedFailure_ShardThatHadMovedAwayServesNoAbandonedValue(t *testing.
 	})
 }
 
-// Both epochs skip from the same replica ID, so the lost history is the later one. The required behavior is that followRunbook passes.
-func TestExpectedFailure_SecondTrustOutranksTheFirst(t *testing.T) {
-	trustAndReplace := func(f *trustedFleet) {
-		f.crashNodes(simdisk.PowerLoss, f.nodes...)
-		f.monitor.allowRecovery(f.nodes...)
-		for _, machine := range f.getOtherNodes(f.missing...) {
-			machine.startProcess()
-		}
-		time.Sleep(3 * time.Second)
-		require.NoError(f.t, f.trustDisksUntilLed(f.trustedShardIDs...))
-		f.startNodes()
-		f.waitUntilHealthy()
-		f.replaceTrustedStores()
+// trustCurrentDisks begins an epoch that loses no write.
+func (f *trustedFleet) trustCurrentDisks() {
+	f.crashNodes(simdisk.PowerLoss, f.nodes...)
+	f.monitor.allowRecovery(f.nodes...)
+	for _, machine := range f.getOtherNodes(f.missing...) {
+		machine.startProcess()
 	}
-	runTrustedFleet(t, 5, lastShardID, trustAndReplace, func(f *trustedFleet) {
-		for _, machine := range f.intact {
-			machine.startProcess()
-		}
-		time.Sleep(10 * time.Second)
-		f.replaceMachines(f.missing...)
-		time.Sleep(10 * time.Second)
-		require.False(f.t, f.trusted[0].requireStatus().Ready)
-		_, err := f.recoverWithOptions(recovery.SourceOptions{})
-		require.NoError(f.t, err)
-		f.waitUntilHealthy()
-		f.requireValues()
-	})
+	time.Sleep(3 * time.Second)
+	require.NoError(f.t, f.trustDisksUntilLed(f.trustedShardIDs...))
+	f.startNodes()
+	f.waitUntilHealthy()
+}
+
+// The copies precede the first epoch, whose history has added replicas since.
+func TestTrustDisks_OutranksAnEarlierTrustWithReplacedStores(t *testing.T) {
+	runWithEachMetadataPlacement(t, func(f *trustedFleet) {
+		f.trustCurrentDisks()
+		f.replaceTrustedStores()
+	}, (*trustedFleet).followRunbook)
+}
+
+func TestTrustDisks_OutranksAnEarlierTrustWhoseShardHadMovedAway(t *testing.T) {
+	runTrustedFleet(t, 5, lastShardID, func(f *trustedFleet) {
+		f.trustCurrentDisks()
+		f.drainTrustedNodes()
+	}, (*trustedFleet).followRunbook)
 }
 
 // The required behavior is that the node stays active.
