@@ -24,7 +24,7 @@ replica is not condemned for being unlisted, but taken back. From format version
 
 **What failed.** With the order only in the planner, a new learner took the lost membership from a returning voter's answer, and waited for its voters for ever.
 
-**Cost.** Format version 6. Replica IDs take two bytes after a trust. The next promotion of such a shard first waits for a revocation, if any store was ever replaced.
+**Cost.** Format version 6. Replica IDs take two bytes after a trust, and six since the fix of the second trust below. The next promotion of such a shard first waits for a revocation, if any store was ever replaced.
 
 **Tests.** `TestTrustDisks_KeepsServingFromReplacedStores`, `TestTrustDisks_KeepsServingFromStoresThatWereReplacedTwice` and `TestTrustDisks_KeepsTheWritesOfShardsThatHadMovedAway`. All fail without the fix.
 
@@ -36,6 +36,7 @@ replica is not condemned for being unlisted, but taken back. From format version
   replica was not built, because the stores that were replaced before format version 3 have no revocations.
 
 A metadata group that is trusted below format version 6 has no epoch, so a revocation still stops it until `recover`. In one run on ten real processes the data shard kept serving, and `recover` lost nothing.
+`test/repro/trusted_format_5_metadata_group_stops.py` is its expected failure, and passes with copies from after the upgrade.
 
 ## The command refuses beside a silent majority
 
@@ -50,6 +51,28 @@ While the metadata group has no leader, `trust-disks` now applies the rule of `r
 An old topology does not name the nodes that were added later, so it cannot count them. Starting the silent nodes beside old copies of a shard that had not moved made the copies `damaged`,
 so the runbook stops the copies first.
 
-**A second trust** of copies from before the first skips from the same replica ID, so the lost history stays the later one (`TestExpectedFailure_SecondTrustOutranksTheFirst`).
-After rebuilds the shard stopped. After a move, both histories still served 30 s later. Skipping 1,024 IDs per second of the epoch's time would order them, but was not built,
-because `recover` would need another rank for a replica that is not loaded.
+## A second trust ranked below the first
+
+**Found by** an independent check by a model. Copies from before an earlier `trust-disks` skipped 1,024 IDs from the same replica ID, so the lost history stayed the later one.
+After rebuilds the shard stopped. After a move, both histories still served 30 s later.
+
+**Cause.** A sum depends only on the copy's own past, as with the [versions](new-history-reuses-versions.md).
+
+**Fix.** An epoch sets the next replica ID to that of the shard's last recovery, plus 1,024 per second from that recovery to the epoch. Without a recovery, it counts from 1970.
+`recover` advances by 2^30 per second, so a later recovery still ranks above the epoch without knowing it.
+
+That option was rejected above, because `recover` ranks a replica that is not loaded by its ID. It now gives such a replica the version of a loaded one if an epoch up to
+the replica's last term can have assigned the ID after that version, and so compares the two by term and index. Without that, it refused beside an intact replica with an equal log.
+
+| Option, judged without building it | Why not |
+|---|---|
+| Order the memberships by their history numbers | The IDs would still repeat, and the controller erases only a replica whose ID is below the next one |
+| The scale of `recover`, 2^30 per second | One epoch with a clock that is ahead would rank above each later recovery that does not know it |
+| The time since 1970 in a recovered shard too | The IDs would exceed those of a recovery up to about 30 minutes after the first |
+| Compare each replica that is not loaded with the range of IDs of a loaded one | That order is not transitive, so `recover` could miss the longest log |
+
+**Limit.** The copies know nothing of the lost epoch, so only the wall clock orders the two. If the clock is behind the time of that epoch, the lost history ranks later, as before.
+The versions and `recover` have the same dependency.
+
+**Tests.** `TestTrustDisks_OutranksAnEarlierTrustWithReplacedStores`, `TestTrustDisks_OutranksAnEarlierTrustWhoseShardHadMovedAway`, `TestRenumberHistory_OrdersEpochsAndRecoveriesByTime`
+and `TestSelectSource_DistinguishesTheReplicaIDsOfEpochsAndRecoveries`. All fail without the fix. Both cases also pass on ten real processes, in one run each.
