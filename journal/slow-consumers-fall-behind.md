@@ -31,3 +31,11 @@ and at 0.51, 0.90 and 1.11 million after, which shows no difference beyond the n
 The scripts now give a lag of 0.8 s after 8 minutes, and free the feeds after 65 s (paused) and 61 s (vanished, HTTP).
 Without the fix, `TestFeed_BoundsTheLagOfAConsumerWithAConstantCostPerBatch` has lags of 29 s and 70 s, and `TestFeed_RetainsTheCursorOfASlowConsumerFromItsAcknowledgement`,
 `TestFeed_DisconnectsPausedConsumersOfAnIdleCluster` and `TestFeed_DisconnectsAnUnreachableHTTPConsumer` fail. `TestFeed_AcknowledgesEachBatch` checks the four libraries.
+
+**A regression of the acknowledgements.** A second independent check by a model resumed an expired cursor while one of three nodes was down, so ten heartbeats preceded the failure. With 2 or 12 s per batch,
+Python, Node and Java ended with `unavailable` and a broken pipe, in 4 of the 5 consumers that ended. The node had closed 1 s after its failure, and the next acknowledgement reset the connection.
+The node now waits for the outstanding acknowledgements first, up to a minute each, without holding a feed. Waiting *before* the failure was rejected: the Go client would count that as silence.
+`TestFeed_ClosesAFailedFeedOnlyAfterItsAcknowledgementsOrTheirTimeout` fails without the fix.
+
+That check also found two limits, which the manual now states. A consumer with 2 s per batch, beside values of 80 kB, was 146 s behind after 400 s: its batches reached 512 KiB, and 84 of 201 were cuts.
+With 62 s for every batch, including the empty one after each reconnect, 7 of 12 consumers in Python, Node and Java ended with `unavailable`. With 65 s only for batches with changes, none did.

@@ -178,8 +178,15 @@ func (s *Server) serveFramedFeed(secured net.Conn, principal *security.Principal
 		ctx, cancel := context.WithCancelCause(context.Background())
 		defer cancel(nil)
 		var acknowledgements chan struct{}
+		unacknowledgedCount := 0
 		failure := s.serveFeed(ctx, feedCall{
-			connection: secured.LocalAddr().(connectionAddress).connection, principal: principal, certificate: certificate, send: sendBatch,
+			connection: secured.LocalAddr().(connectionAddress).connection, principal: principal, certificate: certificate,
+			send: func(batch *onelogv1.ChangeBatch) error {
+				if batch.NeedsAcknowledgement {
+					unacknowledgedCount++
+				}
+				return sendBatch(batch)
+			},
 			receive: func() (*onelogv1.ChangesRequest, error) {
 				message, err := readFeedRequest(secured)
 				if err == nil && message.SendsAcknowledgements {
@@ -193,13 +200,16 @@ func (s *Server) serveFramedFeed(secured net.Conn, principal *security.Principal
 			},
 			receiveAcknowledgement: func() error {
 				<-acknowledgements
+				unacknowledgedCount--
 				return context.Cause(ctx)
 			},
 		})
 		if s.draining.Err() == nil {
-			_ = secured.SetDeadline(time.Now().Add(refusalTimeout))
+			_ = secured.SetWriteDeadline(time.Now().Add(refusalTimeout))
 			_ = sendBatch(&onelogv1.ChangeBatch{Failure: &onelogv1.FeedFailure{Code: failure.Code, Message: failure.Message}})
-			// Closing with unread input would reset the connection, and discard the failure.
+			// Input that is unread at the close, or arrives after it, would reset the connection, and discard the failure.
+			waitForAcknowledgements(acknowledgements, unacknowledgedCount)
+			_ = secured.SetDeadline(time.Now().Add(refusalTimeout))
 			if acknowledgements != nil {
 				<-ctx.Done()
 			}
@@ -207,6 +217,17 @@ func (s *Server) serveFramedFeed(secured net.Conn, principal *security.Principal
 		}
 	}()
 	return nil
+}
+
+// waitForAcknowledgements also returns once acknowledgements is closed, or empty for feedSendTimeout.
+func waitForAcknowledgements(acknowledgements <-chan struct{}, count int) {
+	for range count {
+		select {
+		case <-acknowledgements:
+		case <-time.After(feedSendTimeout):
+			return
+		}
+	}
 }
 
 // readFeedAcknowledgements always returns an error.

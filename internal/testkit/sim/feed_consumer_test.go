@@ -12,6 +12,7 @@ import (
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/testkit/feedtest"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	adminv1 "github.com/dorellpay/onelog/proto/onelog/admin/v1"
@@ -129,6 +130,45 @@ func TestFeed_DisconnectsPausedConsumersOfAnIdleCluster(t *testing.T) {
 		s.applyRequest(newPut(s.getKey(testedShard, "key"), "value"))
 		for range cap(results) {
 			require.NoError(s.t, <-results)
+		}
+	})
+}
+
+// An acknowledgement would reset a closed connection, and a library would then miss the failure.
+func TestFeed_ClosesAFailedFeedOnlyAfterItsAcknowledgementsOrTheirTimeout(t *testing.T) {
+	options := newFeedOptions()
+	options.nodeCount, options.shardCount = 3, 1
+	runIdleCluster(t, options, func(s *simulation) {
+		s.createWorkload()
+		dialer := s.adminDialer
+		dialer.IsFeed = true
+		stream, err := dialer.OpenFramedStream(s.ctx, s.getEndpoints()[0], s.requireAdminClient(s.adminDialer.Dial).GetTopology().ClusterId)
+		require.NoError(s.t, err)
+		sendFrame := func(body []byte) {
+			require.NoError(s.t, stream.SendFrame(append(make([]byte, rpc.FrameHeaderSize), body...)))
+		}
+		body, err := (&onelogv1.ChangesRequest{SendsAcknowledgements: true}).MarshalVT()
+		require.NoError(s.t, err)
+		sendFrame(body)
+		// These two batches stay unacknowledged.
+		for range 2 {
+			require.NoError(s.t, stream.ReceiveMessage(&onelogv1.ChangeBatch{}))
+		}
+		s.crashNodes(simdisk.ProcessCrash, s.nodes[1:]...)
+		for batch := (&onelogv1.ChangeBatch{}); batch.Failure == nil; {
+			batch.Reset()
+			require.NoError(s.t, stream.ReceiveMessage(batch))
+			if batch.NeedsAcknowledgement {
+				sendFrame(nil)
+			}
+		}
+		time.Sleep(50 * time.Second)
+		sendFrame(nil)
+		acknowledgementTime := time.Now()
+		require.Error(s.t, stream.ReceiveMessage(&onelogv1.ChangeBatch{}))
+		require.InDelta(s.t, 60, time.Since(acknowledgementTime).Seconds(), 5)
+		for _, machine := range s.nodes[1:] {
+			machine.startProcess()
 		}
 	})
 }
