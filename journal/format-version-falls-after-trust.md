@@ -22,6 +22,6 @@ returning node's sighting for proof, and marked the store as damaged, which left
 
 **The returning nodes kept format version 5.** With three of the other copyset's five nodes back, `trust-disks` failed for their shards with "format version 5 has no new history", because
 the controller sends no topology with a lower version. A node now takes the higher format versions from any topology, and its queries of peers compare them too. The same run then succeeded in 0.2 s.
-That costs one field in `NodeStatus`. A topology of a higher version still hides the trusted plan's other changes until the plan's version exceeds it.
+That costs one field in `NodeStatus`. The controller now also [continues its plan](trusted-stores-that-were-replaced.md) from the higher topology version, so the second test accepts that version or the next one.
 
 **Tests.** `TestSetTopology_NeverLowersTheFormatVersion` and `TestFormatVersion_SpreadsFromAnOlderTopology`.

@@ -15,4 +15,5 @@ status: current
 
 **Cost.** Such a shard has several extra voters until the full nodes have left.
 
-**Test.** `TestReplicaCount_ThatFallsBesideAFullLeaderKeepsWritesAndAllowsADrain`.
+**Test.** `TestReplicaCount_ThatFallsBesideAFullLeaderKeepsWritesAndAllowsADrain`. Without the fix it failed for only 4 of 8 seeds, so the mutation
+uses `TestPlanner_DrainsFullNodesWhileTheLeaderRefusesEachRemoval`, whose model has no schedule.

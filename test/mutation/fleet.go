@@ -31,7 +31,7 @@ func init() {
 		{
 			name:         "refused_removal_blocks_move",
 			replacements: []replacement{{"internal/cluster/planner/shard.go", "if p.isMoveBlockedByFullDisk(id) {", "if false {"}},
-			tests:        []testName{nameSimulationTest("TestReplicaCount_ThatFallsBesideAFullLeaderKeepsWritesAndAllowsADrain")},
+			tests:        []testName{namePlannerTest("TestPlanner_DrainsFullNodesWhileTheLeaderRefusesEachRemoval")},
 		},
 		{
 			name:         "add_ignores_unadopted_store",

@@ -32,9 +32,12 @@ var runMutations = []mutation{
 		tests:        nameEngineTests("TestDamage_LeavesEachKeyRightOrFailing"),
 	},
 	{
-		name:         "summary_shares_a_block_with_records",
-		replacements: []replacement{{"internal/storage/engine/run_writer.go", "make([]byte, w.tables.engine.tuning.BlockSize)", "[]byte{0}"}},
-		tests:        nameEngineTests("TestDamagedRun_RefusesNoNewKeyAfterARestartAndExpires"),
+		name: "summary_shares_a_block_with_records",
+		replacements: []replacement{
+			{"internal/storage/engine/run_writer.go", "make([]byte, w.tables.engine.tuning.BlockSize)", "[]byte{0}"},
+			{"internal/storage/engine/run_writer.go", "err == nil && w.run.getKind() == keyspace.KindIdempotency", "false"},
+		},
+		tests: nameEngineTests("TestDamagedRun_RefusesNoNewKeyAfterARestartAndExpires"),
 	},
 	{
 		name:         "compaction_joins_runs",

@@ -29,6 +29,7 @@ type modelNode struct {
 	maxFormatVersion uint32
 	refusesSnapshots bool
 	isCatchingUp     bool
+	hasFullDisk      bool
 	slowReason       string
 	topologyVersion  uint64
 	replicas         map[uint32]*modelReplica
@@ -225,6 +226,9 @@ func (m *model) getStatus(poll Poll) *nodev1.NodeStatus {
 	status.MaxFormatVersion, status.Load = m.plan.Topology.FormatVersion, node.load
 	status.MaxFormatVersion = max(status.MaxFormatVersion, node.maxFormatVersion)
 	status.SlowReason = node.slowReason
+	if node.hasFullDisk {
+		status.ReserveBytes = 1
+	}
 	status.Ready = node.state == nodev1.NodeStatus_STATE_ACTIVE && !node.isCatchingUp
 	if !poll.OmitReplicas && node.state == nodev1.NodeStatus_STATE_ACTIVE {
 		for _, id := range slices.Sorted(maps.Keys(node.replicas)) {
@@ -286,6 +290,19 @@ func (m *model) executeNodeAction(node *modelNode, action Action) bool {
 	return true
 }
 
+// needsSpaceOf reports whether a majority without removed would need a full disk.
+func (m *model) needsSpaceOf(membership *nodev1.Membership, removed *nodev1.Member) bool {
+	isFull := func(member *nodev1.Member) bool {
+		node := m.nodes[member.NodeId]
+		return !member.Learner && node != nil && node.hasFullDisk
+	}
+	fullCount := 0
+	for _, member := range membership.Members {
+		fullCount += countIf(isFull(member))
+	}
+	return fullCount > 0 && !removed.Learner && !isFull(removed) && 2*fullCount >= countVoters(membership)-1
+}
+
 func (m *model) executeShardAction(node *modelNode, action Action) bool {
 	id, shard := action.ShardID, &m.shards[action.ShardID]
 	member := FindMember(shard.membership, action.NodeID)
@@ -312,6 +329,9 @@ func (m *model) executeShardAction(node *modelNode, action Action) bool {
 		return true
 	}
 	if action.Membership.Version != shard.membership.Version || (member == nil) != (action.Kind == AddLearner) {
+		return false
+	}
+	if action.Kind == RemoveMember && m.needsSpaceOf(shard.membership, member) {
 		return false
 	}
 	next := shard.membership.CloneVT()

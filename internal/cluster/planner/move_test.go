@@ -107,3 +107,26 @@ func TestPlanner_MovesALeadershipOnlyToAVoterThatReachesTheLearner(t *testing.T)
 	require.Zero(t, findLeader(func(uint32) bool { return true }))
 	require.Equal(t, connectedID, findLeader(func(nodeID uint32) bool { return nodeID != connectedID }))
 }
+
+func TestPlanner_DrainsFullNodesWhileTheLeaderRefusesEachRemoval(t *testing.T) {
+	m := newModel(t, 10, 1, 5)
+	planner, oldIDs := m.startPlanner(), m.plan.Topology.Shards[1].NodeIds
+	m.editNodes(func(topology *nodev1.Topology) { topology.ReplicaCount = 3 })
+	for _, nodeID := range m.plan.Targets[1].NodeIds[:2] {
+		m.nodes[nodeID].hasFullDisk = true
+	}
+	for range 20 {
+		m.runRound(planner, 20)
+	}
+	require.Equal(t, 5, countVoters(m.shards[1].membership))
+
+	m.editNodes(func(topology *nodev1.Topology) {
+		for _, nodeID := range oldIDs {
+			FindNode(topology, nodeID).State = nodev1.NodeDescriptor_STATE_DRAINING
+		}
+	})
+	m.runUntilConverged(planner, 1000)
+	for _, nodeID := range oldIDs {
+		require.Nil(t, FindMember(m.shards[1].membership, nodeID))
+	}
+}

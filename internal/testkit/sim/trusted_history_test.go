@@ -263,7 +263,8 @@ func TestFormatVersion_SpreadsFromAnOlderTopology(t *testing.T) {
 		for _, machine := range s.nodes {
 			topology, err := machine.getService().GetTopology(s.ctx, &nodev1.Empty{})
 			require.NoError(s.t, err)
-			require.Equal(s.t, newer.Version, topology.Version)
+			// A controller that has stored its plan before the crash continues it with the next version.
+			require.Contains(s.t, []uint64{newer.Version, newer.Version + 1}, topology.Version)
 			require.Equal(s.t, format.CurrentVersion, topology.FormatVersion)
 		}
 	})
