@@ -312,6 +312,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | overload | [A busy participant bypassed admission control](busy-participant.md) | current |
 | overload | [Open streams locked out other clients, and administrative messages had no charge](calls-share-by-certificate.md) | current |
 | overload | [A bulk load left its compactions to the payments](compaction-debt.md) | current |
+| overload | [Transfers to a failed copyset start credits on healthy nodes](failed-copyset-starts-credits.md) | open |
 | overload | [A mild overload stayed at the fixed limits without credits](fixed-limit-without-credits.md) | current |
 | overload | [The handler queue refused nothing at a lasting wait of 60 ms](handler-queue-limit.md) | current |
 | overload | [One overloaded copyset made clients shed requests for healthy ones](healthy-copyset-sheds.md) | current |
