@@ -72,7 +72,8 @@ the replica's last term can have assigned the ID after that version, and so comp
 | Compare each replica that is not loaded with the range of IDs of a loaded one | That order is not transitive, so `recover` could miss the longest log |
 
 **Limit.** The copies know nothing of the lost epoch, so only the wall clock orders the two. If the clock is behind the time of that epoch, the lost history ranks later, as before.
-The versions and `recover` have the same dependency.
+The versions and `recover` have the same dependency. `TestExpectedFailure_TrustWithAClockBehindOutranksAnEarlierTrust` sets the trusted clocks back by an hour.
+After rebuilds the shard stops until `recover`. After a move, once all nodes have returned with their data, the controller erases the trusted replicas, and reads return the lost value.
 
 **Tests.** `TestTrustDisks_OutranksAnEarlierTrustWithReplacedStores`, `TestTrustDisks_OutranksAnEarlierTrustWhoseShardHadMovedAway`, `TestRenumberHistory_OrdersEpochsAndRecoveriesByTime`
 and `TestSelectSource_DistinguishesTheReplicaIDsOfEpochsAndRecoveries`. All fail without the fix. Both cases also pass on ten real processes, in one run each.

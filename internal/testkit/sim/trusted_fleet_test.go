@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/recovery"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -214,6 +215,43 @@ func TestTrustDisks_OutranksAnEarlierTrustWhoseShardHadMovedAway(t *testing.T) {
 		f.trustCurrentDisks()
 		f.drainTrustedNodes()
 	}, (*trustedFleet).followRunbook)
+}
+
+// The second epoch has an earlier time than the first, so the lost history is the later one. The required behavior is that followRunbook passes.
+func TestExpectedFailure_TrustWithAClockBehindOutranksAnEarlierTrust(t *testing.T) {
+	runSecondTrust := func(t *testing.T, changeMembers, afterTrust func(*trustedFleet)) {
+		runTrustedFleet(t, 5, lastShardID, func(f *trustedFleet) {
+			f.trustCurrentDisks()
+			changeMembers(f)
+			setClocks(-time.Hour, f.trusted...)
+		}, func(f *trustedFleet) {
+			setClocks(0, f.trusted...)
+			afterTrust(f)
+		})
+	}
+	t.Run("replaced stores", func(t *testing.T) {
+		runSecondTrust(t, (*trustedFleet).replaceTrustedStores, func(f *trustedFleet) {
+			for _, machine := range f.intact {
+				machine.startProcess()
+			}
+			time.Sleep(10 * time.Second)
+			f.replaceMachines(f.missing...)
+			time.Sleep(10 * time.Second)
+			require.False(f.t, f.trusted[0].requireStatus().Ready)
+			_, err := f.recoverWithOptions(recovery.SourceOptions{})
+			require.NoError(f.t, err)
+			f.waitUntilHealthy()
+			f.requireValues()
+		})
+	})
+	t.Run("moved shard", func(t *testing.T) {
+		runSecondTrust(t, (*trustedFleet).drainTrustedNodes, func(f *trustedFleet) {
+			f.startNodes()
+			time.Sleep(30 * time.Second)
+			require.Equal(f.t, "lost", f.readValue(f.trustedKey))
+			require.Empty(f.t, f.trusted[0].requireStatus().Replicas, "the replica with the writes since trust-disks")
+		})
+	})
 }
 
 // The required behavior is that the node stays active.
