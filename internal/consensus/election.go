@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/leaders"
 	"github.com/dorellpay/onelog/internal/wire"
 )
@@ -94,6 +95,10 @@ func (g *Group) getPriority(replicaID uint64, nodeID uint32) uint64 {
 	}
 	if g.isConcentrated {
 		return leaders.GetSuccessorRank(g.preferredNodeID, uint64(nodeID))
+	}
+	if g.host.GetFormatVersion() < format.EpochVersion {
+		// Earlier releases combine the two IDs with OR. Members that disagree on the order would transfer the leadership back and forth.
+		replicaID &^= uint64(g.shard) << 32
 	}
 	return leaders.GetSuccessorRank(g.shard, replicaID)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/wire"
 )
 
@@ -196,4 +197,31 @@ func TestLeader_KeepsItsFirstEntriesInMemoryForASlowFollower(t *testing.T) {
 	leader.broadcastHeartbeat()
 	g.runUntilIdle(deliverAll)
 	require.Equal(t, leader.GetLastIndex(), g.hosts[3].replica.GetLastIndex())
+}
+
+// The replica IDs of an epoch and of a recovery exceed 32 bits.
+func TestGetPriority_DividesShardsWithLargeReplicaIDs(t *testing.T) {
+	const shardCount, successorCount = 64, 4
+	for _, firstID := range []uint64{2, 1_875_000_000 * format.ReplicaIDsPerSecond, 1_920_000_255 * format.VersionsPerSecond} {
+		var shardCounts [successorCount]int
+		for shard := range uint32(shardCount) {
+			g := &Group{host: &testHost{}, shard: shard + 1}
+			var priorities []uint64
+			for index := range uint64(successorCount) {
+				priorities = append(priorities, g.getPriority(firstID+index, 1))
+			}
+			shardCounts[slices.Index(priorities, slices.Min(priorities))]++
+		}
+		require.LessOrEqual(t, slices.Max(shardCounts[:]), 3*shardCount/successorCount/2, "first replica ID %d: %v", firstID, shardCounts)
+	}
+}
+
+type previousFormatHost struct{ Host }
+
+func (previousFormatHost) GetFormatVersion() uint32 { return format.EpochVersion - 1 }
+
+func TestGetPriority_MatchesThePreviousReleaseBelowFormatVersion6(t *testing.T) {
+	g := &Group{host: previousFormatHost{}, shard: 7}
+	// 992f56b7 returns this priority.
+	require.Equal(t, uint64(0x4ff5daa96056ec0f), g.getPriority(1_920_000_020*format.VersionsPerSecond, 1))
 }

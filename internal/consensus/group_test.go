@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/transport"
 	"github.com/dorellpay/onelog/internal/wire"
@@ -101,8 +102,9 @@ func (l testLink) IsCongested() bool        { return l.group.isCongested }
 func (l testLink) IsQueueFull() bool        { return l.group.hasFullLinks }
 func (l testLink) IsSuspect() bool          { return false }
 
-func (h *testHost) GetRandom() uint64     { return h.group.random.Uint64() }
-func (h *testHost) IsLightlyLoaded() bool { return false }
+func (h *testHost) GetRandom() uint64        { return h.group.random.Uint64() }
+func (h *testHost) GetFormatVersion() uint32 { return format.CurrentVersion }
+func (h *testHost) IsLightlyLoaded() bool    { return false }
 
 func (h *testHost) IsUnfit() bool                     { return false }
 func (h *testHost) IsThrottled(*Group) bool           { return h.isThrottled }

@@ -34,6 +34,8 @@ type Host interface {
 	GetLink(nodeID uint32) Link
 	// GetRandom returns a uniformly distributed value.
 	GetRandom() uint64
+	// GetFormatVersion returns the format version that this node may write. It never decreases.
+	GetFormatVersion() uint32
 	// IsUnfit reports whether this node should not lead.
 	IsUnfit() bool
 	// IsLightlyLoaded reports whether the worker can afford more messages. It does not affect safety.

@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -232,6 +233,7 @@ func (w *simWorker) receiveSnapshot(model *shardModel, snapshot *nodev1.AppliedS
 
 func (r *simReplica) GetLink(nodeID uint32) Link { return r.worker.links[nodeID] }
 func (r *simReplica) GetRandom() uint64          { return r.node.simulator.random.Uint64() }
+func (r *simReplica) GetFormatVersion() uint32   { return format.CurrentVersion }
 func (r *simReplica) IsLightlyLoaded() bool      { return r.node.simulator.now/time.Second%4 == 3 }
 
 func (r *simReplica) IsUnfit() bool                     { return r.node.simulator.now < r.node.unfitUntil }

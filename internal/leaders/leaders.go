@@ -63,6 +63,6 @@ func (t *Table) CopyLeaders() map[uint32]Leader {
 
 // GetSuccessorRank orders the members of a group, the first successor lowest. It is never 0.
 func GetSuccessorRank(group uint32, member uint64) uint64 {
-	mixed := (uint64(group)<<32 | member) * 0x9E3779B97F4A7C15
+	mixed := (uint64(group)<<32 ^ member) * 0x9E3779B97F4A7C15
 	return (mixed^mixed>>32)*0x9E3779B97F4A7C15 | 1
 }

@@ -18,8 +18,6 @@ import (
 // Host does a shard's I/O, under the rules of consensus.Host.
 type Host interface {
 	consensus.Host
-	// GetFormatVersion returns the format version that this node may write. It never decreases.
-	GetFormatVersion() uint32
 	// GetElapsedMilli returns monotonic milliseconds.
 	GetElapsedMilli() int64
 	// GetClusterTime returns Unix milliseconds, or 0 while cluster time is unknown.
