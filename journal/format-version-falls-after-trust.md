@@ -24,4 +24,5 @@ returning node's sighting for proof, and marked the store as damaged, which left
 the controller sends no topology with a lower version. A node now takes the higher format versions from any topology, and its queries of peers compare them too. The same run then succeeded in 0.2 s.
 That costs one field in `NodeStatus`. The controller now also [continues its plan](trusted-stores-that-were-replaced.md) from the higher topology version, so the second test accepts that version or the next one.
 
-**Tests.** `TestSetTopology_NeverLowersTheFormatVersion` and `TestFormatVersion_SpreadsFromAnOlderTopology`.
+**Tests.** `TestSetTopology_NeverLowersTheFormatVersion` and `TestFormatVersion_SpreadsFromAnOlderTopology`. That test passed without the fix for 4 of 20 seeds,
+so `TestFormatVersion_SpreadsWithoutAController` requires the exact version.

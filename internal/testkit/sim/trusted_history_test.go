@@ -240,32 +240,51 @@ func TestSetTopology_NeverLowersTheFormatVersion(t *testing.T) {
 	})
 }
 
-// The other nodes have a higher topology version than the node whose format has risen, as after trust-disks with an old plan.
+// restartWithNewerTopology gives returning a higher topology version than the node whose format has risen, as after trust-disks with an old plan.
+func (s *simulation) restartWithNewerTopology(trusted *simNode, returning ...*simNode) (topologyVersion uint64) {
+	newer, err := trusted.getService().GetTopology(s.ctx, &nodev1.Empty{})
+	require.NoError(s.t, err)
+	newer = newer.CloneVT()
+	newer.Version += 10
+	newer.FormatVersion, newer.ReservedFormatVersion = format.PreviousVersion, format.PreviousVersion
+	s.crashNodes(simdisk.ProcessCrash, s.getOtherNodes(trusted)...)
+	for _, machine := range returning {
+		directory, lock, err := datadir.Open(machine.getDisk().Mount(), dataDirectory, slog.New(slog.DiscardHandler))
+		require.NoError(s.t, err)
+		require.NoError(s.t, directory.WriteTopology(newer))
+		require.NoError(s.t, lock.Close())
+		machine.startProcess()
+	}
+	time.Sleep(10 * time.Second)
+	return newer.Version
+}
+
+func (s *simulation) requireCurrentFormat(machines []*simNode, topologyVersions ...uint64) {
+	for _, machine := range machines {
+		topology, err := machine.getService().GetTopology(s.ctx, &nodev1.Empty{})
+		require.NoError(s.t, err)
+		require.Contains(s.t, topologyVersions, topology.Version)
+		require.Equal(s.t, format.CurrentVersion, topology.FormatVersion)
+	}
+}
+
 func TestFormatVersion_SpreadsFromAnOlderTopology(t *testing.T) {
 	options := newOptions()
 	options.nodeCount, options.replicaCount = 3, 3
 	runIdleCluster(t, options, func(s *simulation) {
-		trusted, returning := s.nodes[0], s.nodes[1:]
-		newer, err := trusted.getService().GetTopology(s.ctx, &nodev1.Empty{})
-		require.NoError(s.t, err)
-		newer = newer.CloneVT()
-		newer.Version += 10
-		newer.FormatVersion, newer.ReservedFormatVersion = format.PreviousVersion, format.PreviousVersion
-		s.crashNodes(simdisk.ProcessCrash, returning...)
-		for _, machine := range returning {
-			directory, lock, err := datadir.Open(machine.getDisk().Mount(), dataDirectory, slog.New(slog.DiscardHandler))
-			require.NoError(s.t, err)
-			require.NoError(s.t, directory.WriteTopology(newer))
-			require.NoError(s.t, lock.Close())
-			machine.startProcess()
-		}
-		time.Sleep(10 * time.Second)
-		for _, machine := range s.nodes {
-			topology, err := machine.getService().GetTopology(s.ctx, &nodev1.Empty{})
-			require.NoError(s.t, err)
-			// A controller that has stored its plan before the crash continues it with the next version.
-			require.Contains(s.t, []uint64{newer.Version, newer.Version + 1}, topology.Version)
-			require.Equal(s.t, format.CurrentVersion, topology.FormatVersion)
-		}
+		version := s.restartWithNewerTopology(s.nodes[0], s.nodes[1:]...)
+		// A controller that has stored its plan before the crash continues it with the next version.
+		s.requireCurrentFormat(s.nodes, version, version+1)
+	})
+}
+
+// Two of five nodes elect no controller, whose next topology would also raise the format version.
+func TestFormatVersion_SpreadsWithoutAController(t *testing.T) {
+	options := newOptions()
+	options.nodeCount, options.replicaCount = 5, 5
+	runIdleCluster(t, options, func(s *simulation) {
+		version := s.restartWithNewerTopology(s.nodes[0], s.nodes[1])
+		s.requireCurrentFormat(s.nodes[:2], version)
+		s.startNodes()
 	})
 }
