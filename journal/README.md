@@ -372,6 +372,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | recovery | [`node replace` succeeded for a kept store](replace-kept-store.md) | current |
 | recovery | [A second recovery reused record versions](second-recovery-reuses-versions.md) | current |
 | recovery | [`node set-address` let `recover` split a shard](set-address-lets-recover-split-shard.md) | current |
+| recovery | [Large replica IDs gave most shards the same successor](successors-with-large-replica-ids.md) | current |
 | recovery | [`backup --from-survivors` ignored a survivor at a new address](survivor-at-a-new-address.md) | current |
 | recovery | [`trust-disks` began no history on disks of format version 5](trusted-disks-of-format-5.md) | current |
 | recovery | [Trusted nodes advised erasing the intact nodes of other copysets](trusted-nodes-and-other-copysets.md) | current |

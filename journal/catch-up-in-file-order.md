@@ -38,10 +38,26 @@ With eight or more cores the old code also met 30 s after 120 s of downtime. The
 rows for 120 s, whose logs had 1.6 and 0.9 GiB, it is 22 and 44 s. No run covered the whole retention.
 The check's own case, three replicas and 200 s of downtime, took 7.7 s, but on eight cores instead of its four.
 
+## Smaller reads
+
+The scenario `rejoin` has the same shape, drops all nodes' files from the page cache, and takes one p99 over the whole catch-up. Each of the first three rows is three runs on 32 idle vCPUs,
+and the first two alternated. The last is one run on another host, whose faster syncs pad the log twice as much.
+
+| Shared read | Downtime | Log | Ready after | p99 before | p99 meanwhile | Ratio |
+|---|---|---|---|---|---|---|
+| 2 MiB | 60 s | 0.85 GiB | 2.5-3.2 s | 4.4-9.9 ms | 16.9-28.8 ms | 2.9-4.5 |
+| 512 KiB, which is kept | 60 s | 0.85 GiB | 2.7-2.8 s | 4.9-5.9 ms | 12.4-14.1 ms | 2.4-2.6 |
+| 512 KiB | 30 s | 0.5 GiB | 1.7-2.7 s | 4.4-5.6 ms | 12.4-26.4 ms | 2.8-4.7 |
+| 512 KiB | 175 s | 4.75 GiB | 14.9 s | 3.7 ms | 20.6 ms | 5.5 |
+
+The last row extrapolates to 19 s for the whole retention. On a busy host, an independent check by a model measured 1.2 to 1.3 s with the smaller reads, against 1.0 to 1.1 s.
+
+Four runs of over five minutes measured snapshots instead, because the scenario had the 1 GiB of retention of a development cluster. It now sets the server's default.
+
 ## What remains
 
-- **The p99 is three to four times its usual value during the catch-up, against an aim of two.** The old code had about 2.5 times, for longer. The cause is not measured. Candidates are the
-  shared disk, to which the follower writes up to 200 MiB/s, and the two loaders, which leave none of the leader's four CPUs to the garbage collector.
+- **The p99 is two to six times its usual value during the catch-up, against an aim of two.** The p99 of all nodes' syncs rises from at most 1 ms to between 5 and 10 ms meanwhile, which points to the
+  shared disk, to which the follower writes up to 200 MiB/s. That figure includes the follower's own syncs, and no run had separate disks. The two loaders also leave none of the leader's four CPUs to the garbage collector.
 - The limit is to read each byte once: 2.8 GiB in the last row, which is 11,000 reads of 256 KiB. The leader read about that many bytes, but in 80 times as many calls. Each worker reads the files for itself, each call
   reads the shards' location tables again, and shards that wait for an acknowledgement miss a read.
 

@@ -18,11 +18,11 @@ Latencies are in ms.
 | Goal | Result | Met |
 |---|---|---|
 | 1,000,000 writes/s at a p99 of 10 | A ninth of that fleet: 22.0, 23.8, and 175 while the host withheld 7% of the CPU time | No |
-| 250,000 writes/s at a p99 of 10 | 15.1-20.4 from one client, 14.5 over 30 minutes, about 1,000 from 300 clients on one host | No |
+| 250,000 writes/s at a p99 of 10 | 10.8-46.3 from one client, 14.5 over 30 minutes, about 1,000 from 300 clients on one host | No |
 | The same from 2,000 clients on 45 machines, without an error | 246, with 1.3 million errors after a bulk load. Later 55, without an error | No |
 | A bulk load of 2 billion keys in 300 s | 320 s | No |
 | 2,200,000 writes/s and 550,000 transfers/s at saturation, on 45 machines | 2,150,000 and 770,000 | Only transfers |
-| 100,000 transfers/s with a hot account at a p99 of 20 | 20.4-27.1 | No |
+| 100,000 transfers/s with a hot account at a p99 of 20 | 20.6-26.2 | No |
 | 160,000 and 440,000 transfers/s on one host | 155,000 with a hot account, and 239,000-253,000 without | Only the first, without a hot account |
 | 2,000 device bytes per transfer | 1,840 if idempotency keys last 35 s, and 2,660 for 24 hours | Not for 24 hours |
 | 2,300,000 reads/s from one client, as `9b471f3` had | 2,098,000-2,141,000 | No |
@@ -38,6 +38,17 @@ Latencies are in ms.
 | Under threefold overload, a p99 of 100 and a goodput of 90% | 128 to 635, and 69 to 81% for 2,000 clients | No |
 | The same with a shared account: a goodput of 90%, and twice the p99 of other keys | 73 to 100%, and 1.6 to 2.4 times | No |
 | A saturated key or an import raises the p99 of others by at most half | 1.9 and 2.9 times | No |
+
+## The cost of the fixes from `2b6dd385` to `d00b4acf`
+
+Three alternating runs on 45 nodes and 1,500 shards, all verified and without an error. The first run of `2b6dd385` waited 71 core-seconds for its host, and the others at most 10.
+
+| Load | p99 before | p99 after | Server µs before | Server µs after |
+|---|---|---|---|---|
+| `payments`, 250,000/s | 44.5, 12.3, 12.5 | 25.1, 46.3, 10.8 | 51-56 | 52-53 |
+| `transfer-hot`, 100,000/s | 26.0, 19.8, 18.8 | 21.6, 26.2, 20.6 | 140-148 | 146-149 |
+
+The ranges overlap. In the two pairs that waited least, the new transfers had a p99 that was 2 and 6 ms higher. That was not traced.
 
 ## Runs that the manual no longer lists
 

@@ -108,7 +108,7 @@ func runRestart(r *run) {
 
 // runRejoin measures the latency only until the target node is ready.
 func runRejoin(r *run) {
-	r.startCluster()
+	r.startCluster(fmt.Sprint("--log-retention-budget=", logstore.DefaultRetentionBudget))
 	r.startLoad()
 	r.runPhase(phaseBefore, r.baseline)
 	r.beginPhase(phaseFault)
