@@ -121,6 +121,11 @@ func (w *worker) ComputeChecksum(r *shard.Shard) {
 	compute := func() {
 		defer s.checksums.endChecksum(result)
 		defer source.View.Close()
+		// The wait for a slot and the rate limit must not keep the obsolete tables of other shards.
+		if result.err = source.View.Detach(); result.err != nil {
+			return
+		}
+		source.View.TolerateSharedDamage()
 		if result.err = s.checksums.slots.Acquire(result.ctx, 1); result.err == nil {
 			defer s.checksums.slots.Release(1)
 			result.checksum, err = snapshot.ComputeChecksum(result.ctx, source.State, source.View, s.checksums.rate)

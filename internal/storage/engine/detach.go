@@ -36,6 +36,18 @@ func (v *View) Detach() error {
 	return v.pinnedIterator.Close()
 }
 
+// TolerateSharedDamage makes a damaged table of several shards fail only the walk of a detached view. Otherwise it stops the engine.
+// It suits a walk that all replicas of a shard run at once, which must not stop a majority.
+func (v *View) TolerateSharedDamage() { v.toleratesSharedDamage = true }
+
+func (v *View) checkCursorError(err error) error {
+	if v.toleratesSharedDamage && errors.Is(err, errDamagedSharedTable) {
+		// The result must not wrap disk.ErrCorrupt, which fails the store.
+		return errors.New(err.Error())
+	}
+	return v.engine.checkError(err)
+}
+
 // retainFiles requires that an iterator pins the tables.
 func (e *Engine) retainFiles(levels [][]pebble.SSTableInfo) *detachedCursor {
 	cursor := &detachedCursor{engine: e, levels: levels}

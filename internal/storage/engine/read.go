@@ -214,6 +214,8 @@ type View struct {
 	order        keyOrder
 	// detached replaces the iterator and tableCursor, from Detach until Close.
 	detached *detachedCursor
+	// toleratesSharedDamage is set by TolerateSharedDamage.
+	toleratesSharedDamage bool
 	// values reads the records of stubs for tableCursor. It has no iterator before the first one.
 	values pinnedIterator
 
@@ -310,7 +312,7 @@ func (v *View) WalkStep(shardTime shardtime.Time, visit func(key, record []byte)
 		}
 		// An error must stop the walk before any later memtable key is visited.
 		if err := tables.getError(); err != nil {
-			return nil, v.engine.checkError(err)
+			return nil, v.checkCursorError(err)
 		}
 		key, value := v.order.findNextEntry(v.memtableCursors)
 		// order is negative if the tables have the next key, and positive if only a memtable has it.

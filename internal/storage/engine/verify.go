@@ -16,6 +16,8 @@ import (
 // deviceReadSize is the unit in which a whole table file is read from the device.
 const deviceReadSize = 256 << 10
 
+var errDamagedSharedTable = fmt.Errorf("%w in a table of several shards", disk.ErrCorrupt)
+
 // VerifyTables checks every block of a shard's own table files, bypassing the block cache and the page cache, and
 // records the first damaged one. limitRate precedes each table with its size, and its error ends the call.
 func (e *Engine) VerifyTables(span keyspace.Span, limitRate func(size int) error) error {
@@ -92,7 +94,7 @@ func (e *Engine) recordTableError(owner *shard, table pebble.SSTableInfo, err er
 		e.recordFailedRead(err)
 		return err
 	} else if e.isSharedTable(table) {
-		return fmt.Errorf("%w: %w", disk.ErrCorrupt, err)
+		return fmt.Errorf("%w: %w", errDamagedSharedTable, err)
 	}
 	e.addDamagedTable(owner, getFileName(table), err)
 	return fmt.Errorf("%w: %w", ErrDamaged, err)

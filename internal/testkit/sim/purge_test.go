@@ -154,16 +154,15 @@ func TestPurge_WaitsForNoSlowSnapshotOfAnotherShard(t *testing.T) {
 		target.reserveDamage()
 		target.replaceDisk(simdisk.New(1))
 		target.startProcess()
-	}, require.Empty)
+	})
 }
 
-// This test asserts the present behavior of an entry in docs/reference/known-issues.md, so a fix makes it fail.
-func TestExpectedFailure_PurgeWaitsForNoSlowChecksumOfAnotherShard(t *testing.T) {
-	runPurgeBesideReader(t, (*simulation).scrubTestedShard, require.NotEmpty)
+func TestPurge_WaitsForNoSlowChecksumOfAnotherShard(t *testing.T) {
+	runPurgeBesideReader(t, (*simulation).scrubTestedShard)
 }
 
-// runPurgeBesideReader erases a value while testedShard is being read, and checks the files that have it after the purge's bound.
-func runPurgeBesideReader(t *testing.T, startReader func(*simulation), checkPaths require.ValueAssertionFunc) {
+// runPurgeBesideReader erases a value while testedShard is being read, and requires that no file has it after the purge's bound.
+func runPurgeBesideReader(t *testing.T, startReader func(*simulation)) {
 	const interval, otherShard, valueCount, valueSize = 20 * time.Second, 3 - testedShard, 32, 64 << 10
 	options := newOptions()
 	options.nodeCount, options.replicaCount, options.shardCount = 3, 3, 2
@@ -184,7 +183,7 @@ func runPurgeBesideReader(t *testing.T, startReader func(*simulation), checkPath
 		time.Sleep(10 * time.Second)
 		s.applyRequest(newRequest(&onelogv1.Operation{Type: request.Erase, Key: key}))
 		time.Sleep(2*interval + copyTime)
-		checkPaths(s.t, s.findValue(value))
+		require.Empty(s.t, s.findValue(value))
 		putValues(1)
 		time.Sleep(3 * time.Minute)
 	})
