@@ -148,7 +148,8 @@ func (e *Evaluator) ExpireRecords(task *Task, now uint64, scratch *Scratch) bool
 	}
 	if task.HasDueRecords() && e.IsEntryFull() {
 		if work := task.expiries; work.sweep != nil {
-			work.sweep.nextPosition, work.pending = work.pending[0].timerKey[keyspace.PrefixSize:], nil
+			work.sweep.setNextPosition(work.pending[0].timerKey, true)
+			work.pending = nil
 		} else if task.obstacle == NeedsFetch {
 			task.obstacle = NeedsEntry
 		}

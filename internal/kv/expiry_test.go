@@ -50,7 +50,7 @@ func (s *testShard) scanTimers() *Task {
 	limit := s.entrySizeLimit
 	s.entrySizeLimit = 1
 	s.evaluator.BeginSweep(task, s.now)
-	s.entrySizeLimit = limit
+	s.entrySizeLimit, view.isReverse = limit, task.Request.Scan.Reverse
 	view.lower, view.upper = task.GetScanBounds()
 	_, _, err := task.ScanRecords(view, s.state.time, s.now)
 	require.NoError(s.t, err)

@@ -63,10 +63,9 @@ func TestSweep_OfANewTermRunsRecentTimersBeforeItHasPassedTheSuspendedOnes(t *te
 	require.Equal(t, fmt.Sprint(110_000+suspendedCount), string(shard.readRecord(refundKey).Value))
 }
 
-// The required behavior is a refund within a number of sweeps that does not depend on suspendedCount.
-func TestExpectedFailure_SweepOfANewTermRunsAnOverdueTimerBeforeTheSuspendedOnes(t *testing.T) {
-	const suspendedCount, sweepCount = 8 * maxExpiryCount, 6
-	for overdueMs, isRefunded := range map[uint64]bool{recentTimerAgeMs - 1000: true, recentTimerAgeMs + 1000: false} {
+func TestSweep_OfANewTermRunsAnOverdueTimerBeforeTheSuspendedOnes(t *testing.T) {
+	const suspendedCount, sweepCount = 8 * maxExpiryCount, 3
+	for _, overdueMs := range []uint64{recentTimerAgeMs - 1000, recentTimerAgeMs + 1000, 3_600_000} {
 		shard := newTestShard(t)
 		for index := range uint64(suspendedCount) {
 			shard.importHold(1, fmt.Sprint("{p}/imported/", index), 1+index)
@@ -78,10 +77,38 @@ func TestExpectedFailure_SweepOfANewTermRunsAnOverdueTimerBeforeTheSuspendedOnes
 		for range sweepCount {
 			shard.runSweep()
 		}
-		require.Equal(t, isRefunded, string(shard.readRecord(refundKey).Value) == "10000", "overdue by %d ms", overdueMs)
+		require.Equal(t, "10000", string(shard.readRecord(refundKey).Value), "overdue by %d ms", overdueMs)
 		shard.sweepAll()
 		require.Equal(t, "10000", string(shard.readRecord(refundKey).Value))
 	}
+}
+
+func TestSweeps_FromBothEndsOfTheOldTimersOmitNone(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		shard, liveCount := newTestShard(t), 0
+		shard.importHold(1, "{p}/imported", 1)
+		for index := range rapid.IntRange(1, 100).Draw(t, "holdCount") {
+			key := fmt.Sprint("{p}/hold/", index)
+			shard.now += rapid.Uint64Range(0, 1).Draw(t, "intervalMs")
+			switch rapid.SampledFrom([]string{"suspended", "live", "deleted"}).Draw(t, "kind") {
+			case "suspended":
+				shard.importHold(1, key, 1)
+			case "live":
+				shard.executeRequest(buildHold(t, key, 5, 1))
+				liveCount++
+			default:
+				shard.executeRequest(buildHold(t, key, 5, 1000))
+				shard.deleteRecord(key)
+			}
+		}
+		shard.executeRequest(buildHold(t, "{p}/last", 5, 1))
+		shard.applyAll()
+		shard.restartShard()
+		shard.now += 60_000
+		shard.entrySizeLimit = rapid.SampledFrom([]int{0, 1, 300}).Draw(t, "entrySizeLimit")
+		shard.sweepAll()
+		require.Equal(t, fmt.Sprint(liveCount+1), string(shard.readRecord(refundKey).Value))
+	})
 }
 
 func TestImportedPut_DoesNotSuspendAResumedRecordAgain(t *testing.T) {

@@ -128,7 +128,7 @@ func TestScanRecords_PagesThroughPrefix(t *testing.T) {
 	scan := func(startAfter string) (keys []string, more bool) {
 		task := newTask(&onelogv1.Request{Scan: &onelogv1.ScanRequest{Prefix: []byte("{p}/\xff"), StartAfter: []byte(startAfter), Limit: 2}})
 		lower, upper := task.GetScanBounds()
-		response, _, err := task.ScanRecords(&boundedView{shard.engine, lower, upper}, shardtime.Time{Deadline: shard.now}, shard.now)
+		response, _, err := task.ScanRecords(&boundedView{records: shard.engine, lower: lower, upper: upper}, shardtime.Time{Deadline: shard.now}, shard.now)
 		require.NoError(t, err)
 		for _, result := range response.Results {
 			keys = append(keys, string(result.Key))

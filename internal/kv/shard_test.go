@@ -36,11 +36,15 @@ func (e mapEngine) FindFirstKey(lower, upper []byte) ([]byte, error) {
 type boundedView struct {
 	records      mapEngine
 	lower, upper []byte
+	isReverse    bool
 }
 
 func (v *boundedView) WalkStep(shardTime shardtime.Time, visit func(key, record []byte) bool) ([]byte, error) {
-	deadCount := 0
-	for _, key := range slices.Sorted(maps.Keys(v.records)) {
+	deadCount, keys := 0, slices.Sorted(maps.Keys(v.records))
+	if v.isReverse {
+		slices.Reverse(keys)
+	}
+	for _, key := range keys {
 		record, err := keyspace.DecodeRecord(v.records[key])
 		switch {
 		case err != nil:
@@ -51,7 +55,10 @@ func (v *boundedView) WalkStep(shardTime shardtime.Time, visit func(key, record 
 				return nil, nil
 			}
 		default:
-			if deadCount++; deadCount == 2 {
+			if deadCount++; deadCount == 2 && v.isReverse {
+				v.upper = []byte(key)
+				return []byte(key), nil
+			} else if deadCount == 2 {
 				v.lower = append([]byte(key), 0)
 				return []byte(key), nil
 			}

@@ -51,7 +51,9 @@ type sweepState struct {
 	position                 []byte
 	blockedKey, suspendedKey []byte
 	// A term that begins with a suspension passes the earlier timers separately, because any number may be suspended. oldEnd is nil after that.
+	// Their sweeps alternate between both ends, so the timers that became due during an outage precede the older suspended ones.
 	oldPosition, oldEnd []byte
+	isReverseNext       bool
 	// lastKind is that of the last sweep. The kinds that are due take turns.
 	lastKind sweepKind
 	// foundCount is the number of due timers that the last scan of them has found.
@@ -67,6 +69,8 @@ type sweepRange struct {
 	now          uint64
 	// position is the field of the sweepState that a sweep of timers advances.
 	position *[]byte
+	// A sweep with isReverse descends, and its position is an exclusive upper bound.
+	isReverse bool
 	// scanTimers takes up to limit timers, and sets foundCount, hasMarker and nextPosition.
 	limit, foundCount int
 	hasMarker         bool
@@ -190,8 +194,8 @@ func (s *State) MayNeedSweep() bool { return len(s.timerPrefix) > 0 || len(s.era
 // BeginSweep prepares a zero task as a scan of the timers, or a step of an erasure or a cleanup, right after IsSweepDue. The caller
 // takes the task's view before it applies another entry, and runs one sweep at a time.
 func (e *Evaluator) BeginSweep(task *Task, now uint64) {
-	task.Request = &onelogv1.Request{Scan: &onelogv1.ScanRequest{}}
 	task.expiries = &expiryWork{sweep: e.newSweep(now)}
+	task.Request = &onelogv1.Request{Scan: &onelogv1.ScanRequest{Reverse: task.expiries.sweep.isReverse}}
 }
 
 func (e *Evaluator) newSweep(now uint64) *sweepRange {
@@ -207,7 +211,13 @@ func (e *Evaluator) newSweep(now uint64) *sweepRange {
 		case kind == sweepOfCleanup && e.isCleanupDue():
 			return e.newCleanupSweep()
 		case kind == sweepOfOldTimers && e.timers.isOldTimerDue(now):
-			return newTimerSweep(&e.timers.oldPosition, slices.Concat(prefix, e.timers.oldEnd))
+			sweep := newTimerSweep(&e.timers.oldPosition, slices.Concat(prefix, e.timers.oldEnd))
+			// After a step back of the time, the last timers may not be due.
+			if e.timers.isReverseNext && binary.BigEndian.Uint64(e.timers.oldEnd) <= now {
+				sweep.isReverse, sweep.position = true, &e.timers.oldEnd
+			}
+			e.timers.isReverseNext = !sweep.isReverse
+			return sweep
 		case kind == sweepOfTimers && e.isTimerDue(now):
 			return newTimerSweep(&e.timers.position, getTimerEnd(prefix))
 		}
@@ -297,19 +307,27 @@ func (w *expiryWork) addTimer(key []byte) {
 	w.sweep.foundCount++
 }
 
-// walkTimers sets nextPosition to the key for which visit returns false, or else to the end of the view's step.
+// walkTimers sets nextPosition so that the next sweep starts at the key for which visit returns false, or else after the view's step.
 func (s *sweepRange) walkTimers(view RecordWalker, shardTime shardtime.Time, visit func(key []byte) bool) error {
-	nextKey := s.upper
+	if s.nextPosition = s.upper[keyspace.PrefixSize:]; s.isReverse {
+		s.nextPosition = s.lower[keyspace.PrefixSize:]
+	}
 	lastKey, err := view.WalkStep(shardTime, func(key, _ []byte) bool {
 		isTaken := visit(key)
 		if !isTaken {
-			nextKey = bytes.Clone(key)
+			s.setNextPosition(key, true)
 		}
 		return isTaken
 	})
 	if lastKey != nil {
-		nextKey = slices.Concat(lastKey, []byte{0})
+		s.setNextPosition(lastKey, false)
 	}
-	s.nextPosition = nextKey[keyspace.PrefixSize:]
 	return err
+}
+
+// setNextPosition makes the next sweep start at timerKey if isIncluded, and otherwise after it in the sweep's order.
+func (s *sweepRange) setNextPosition(timerKey []byte, isIncluded bool) {
+	if s.nextPosition = bytes.Clone(timerKey[keyspace.PrefixSize:]); isIncluded == s.isReverse {
+		s.nextPosition = append(s.nextPosition, 0)
+	}
 }
