@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"slices"
+
 	"github.com/dorellpay/onelog/internal/request"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -52,6 +54,29 @@ func (s *Shard) resumeAfterErasure() {
 		}
 	}
 	s.reportSettled()
+}
+
+// tickErasureWaiters treats a long wait for an erasure like one for a lock: the task stops counting as load, and
+// is refused if it holds memory that its connection needs, or capacity that the shard's other partitions need.
+func (s *Shard) tickErasureWaiters() {
+	waiters := &s.leader.erasure
+	for _, task := range slices.Concat(waiters.erasing, waiters.blocked) {
+		task.addWaitTicks(1)
+	}
+	blocked := waiters.blocked
+	waiters.blocked = nil
+	// The newest tasks are refused first.
+	for _, task := range slices.Backward(blocked) {
+		switch {
+		case s.recordWaitingTick(task):
+			s.refuseTask(task, request.ReasonNodeMemory, "too many requests of the connection wait, as this one has for an erasure in shard %d")
+		case task.waitTickCount >= longWaitTicks && task.getRules().obeysCountLimit && !s.hasRoomForStuckWait():
+			s.refuseTask(task, request.ReasonShardBacklog, "the request waits for an erasure, and too many requests wait in shard %d")
+		default:
+			waiters.blocked = append(waiters.blocked, task)
+		}
+	}
+	slices.Reverse(waiters.blocked)
 }
 
 // abandonErasures answers the waiters of a leadership that has ended. The next leader completes the erasures.

@@ -140,6 +140,7 @@ func (s *Shard) tickLeader() (busy bool) {
 	}
 	busy = l.erasure.hasTasks()
 	s.resumeAfterErasure()
+	s.tickErasureWaiters()
 	busy = s.refuseStalledTasks() || busy
 	busy = s.tickTransactions() || busy
 	busy = s.resumeBulkWrites() || busy

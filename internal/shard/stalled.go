@@ -44,7 +44,7 @@ func (s *Shard) refuseStalledTasks() (hasRefused bool) {
 	return len(stalled) > 0
 }
 
-// recordWaitingTick takes a task that waits for a lock or for votes.
+// recordWaitingTick takes a task that waits for a lock, for an erasure or for votes.
 func (s *Shard) recordWaitingTick(task *Task) (mustRefuse bool) {
 	task.stallTickCount = min(task.stallTickCount+1, maxStallTickCount)
 	isStalled := task.stallTickCount == maxStallTickCount && task.Size <= maxStalledSize ||

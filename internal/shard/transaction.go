@@ -17,7 +17,7 @@ const longWaitTicks = 2
 
 // WaitObserver is a Sink that counts its tasks as load.
 type WaitObserver interface {
-	// ObserveLongWait precedes Reply at most once, on the same goroutine. The task waits for a lock,
+	// ObserveLongWait precedes Reply at most once, on the same goroutine. The task waits for a lock, for an erasure,
 	// or for a shard that sends no vote, so no refusal of other requests would speed it up.
 	ObserveLongWait()
 }
@@ -209,7 +209,7 @@ func (t *Task) reportQueueDelay(response *onelogv1.Response) {
 	}
 }
 
-// addWaitTicks takes a task that waits for a lock or for another shard, and tells its sink once that wait is long.
+// addWaitTicks takes a task that waits for a lock, an erasure or another shard, and tells its sink once that wait is long.
 func (t *Task) addWaitTicks(tickCount uint8) {
 	if t.waitTickCount >= longWaitTicks {
 		return
