@@ -111,7 +111,7 @@ func (e *Engine) rewriteDeadRange(owner *shard) error {
 	if err := e.extendDeadRange(dead, shardTime); err != nil {
 		return err
 	}
-	writer := tableWriter{engine: e, tableSize: uint64(e.tuning.TableSize)}
+	writer := tableWriter{engine: e, category: rewriteCategory, tableSize: uint64(e.tuning.TableSize)}
 	defer writer.removeTables()
 	end, err := e.copyLiveRecords(&writer, &rewriteProgress{nextKey: dead.Start}, dead.End, shardTime)
 	if err == nil {

@@ -170,7 +170,7 @@ func (e *Engine) rewriteChunk(shard *shard) error {
 	}
 	shardTime := shardtime.FromState(state)
 	histogram := shard.histogram.cloneAt(&shardTime)
-	writer := tableWriter{engine: e, tableSize: uint64(e.tuning.TableSize), logIndex: state.GetIndex()}
+	writer := tableWriter{engine: e, category: rewriteCategory, tableSize: uint64(e.tuning.TableSize), logIndex: state.GetIndex()}
 	defer writer.removeTables()
 	excise := pebble.KeyRange{Start: progress.nextKey}
 	if excise.End, err = e.copyLiveRecords(&writer, progress, getRunsStart(span), &shardTime); err != nil {

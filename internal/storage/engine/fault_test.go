@@ -336,6 +336,35 @@ func TestFlush_WaitsWithoutSpinningWhileCompactionsFail(t *testing.T) {
 	})
 }
 
+func TestCompactionProgress_DoesNotGrowWithFlushesWhileCompactionsAreStuck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		device := simdisk.New(1)
+		engine, _ := openTestEngine(t, device)
+		defer engine.Close()
+		failOperations(device, syscall.ENOSPC, func(operation simdisk.Operation) bool {
+			return operation.Kind == simdisk.KindCreate && isTable(operation.Path) && !strings.Contains(operation.Path, stagingDirectory)
+		})
+		records := makeRecords(testSpans[0], 0, 10, 0)
+		var model shardModel
+		flushNext := func() {
+			model = model.applyRecords(records, 0)
+			require.NoError(t, flushRecords(engine, testSpans[0], records, model))
+			synctest.Wait()
+		}
+		for engine.GetCompactionProgress() == 0 {
+			flushNext()
+		}
+		progress := engine.GetCompactionProgress()
+		flushNext()
+		require.Equal(t, progress, engine.GetCompactionProgress())
+
+		device.SetHook(nil)
+		time.Sleep(time.Minute)
+		require.Zero(t, engine.GetCompactionProgress())
+		require.Greater(t, 1+engine.fs.maintenanceBytes.Load(), progress)
+	})
+}
+
 func TestEngine_RefusesInvalidInput(t *testing.T) {
 	engine, _ := openTestEngine(t, simdisk.New(1))
 	defer engine.Close()

@@ -276,12 +276,13 @@ func getExpiry(key, value []byte, shardTime *shardtime.Time) (expiresAt uint64, 
 	}
 }
 
-// GetCompactionProgress is 0 unless compactions are behind. It then grows while tables are written.
+// GetCompactionProgress is 0 unless compactions are behind. It then grows while compactions or rewrites write tables.
+// Flushes do not count, because they continue while a compaction hangs.
 func (e *Engine) GetCompactionProgress() uint64 {
 	if !e.scheduler.isBehind.Load() || e.scheduler.isIdle.Load() {
 		return 0
 	}
-	return 1 + e.fs.tableBytes.Load()
+	return 1 + e.fs.maintenanceBytes.Load()
 }
 
 // WaitForCapacity precedes StageFlush. It waits until level 0 can take another table, and

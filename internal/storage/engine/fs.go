@@ -33,8 +33,8 @@ type guardedFS struct {
 	onFailure atomic.Pointer[func(error)]
 	// ingestContext is the context of the ingestion in progress, if any.
 	ingestContext atomic.Pointer[context.Context]
-	// tableBytes and metadataBytes count the bytes written.
-	tableBytes, metadataBytes atomic.Uint64
+	// maintenanceBytes counts the bytes that compactions and rewrites have written, and metadataBytes those of other files than tables.
+	maintenanceBytes, metadataBytes atomic.Uint64
 	// pauseCompaction follows each piece of a compaction's output.
 	pauseCompaction func(startTime time.Time)
 	// pauseRemoval follows each step of the removal of a large table.

@@ -9,6 +9,8 @@ import (
 const (
 	// compactionCategory is what Pebble passes to Create for the output of a compaction.
 	compactionCategory = "pebble-compaction"
+	// rewriteCategory marks the tables that replace those of a shard, and so reduce level 0 like a compaction.
+	rewriteCategory = "onelog-rewrite"
 	// maxPauseFactor is the length of a pause, in durations of the work before it.
 	maxPauseFactor = 15
 	maxPause       = 2 * time.Second

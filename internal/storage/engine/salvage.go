@@ -37,7 +37,7 @@ func (e *Engine) salvageShard(shard *shard) error {
 	} else if err != nil {
 		return err
 	}
-	writer := tableWriter{engine: e, tableSize: uint64(e.tuning.TableSize), logIndex: stored.applied.GetIndex()}
+	writer := tableWriter{engine: e, category: rewriteCategory, tableSize: uint64(e.tuning.TableSize), logIndex: stored.applied.GetIndex()}
 	defer writer.removeTables()
 	unreadable, err := e.copyReadableRecords(&writer, span, new(shardtime.FromState(stored.applied)))
 	if err != nil {

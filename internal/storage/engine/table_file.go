@@ -69,7 +69,9 @@ func (f *tableFile) flushBuffers() error {
 		return err
 	}
 	size, err := f.File.Write(f.buffer)
-	f.fs.tableBytes.Add(uint64(size))
+	if f.category == compactionCategory || f.category == rewriteCategory {
+		f.fs.maintenanceBytes.Add(uint64(size))
+	}
 	if f.offset += int64(size); err == nil && size == writebackSize {
 		_, err = f.SyncTo(f.offset)
 	}

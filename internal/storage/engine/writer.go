@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,6 +20,8 @@ const logIndexProperty = "onelog.log_index"
 // tableWriter builds the synced tables of one ingestion in the staging directory.
 type tableWriter struct {
 	engine *Engine
+	// category is rewriteCategory or empty.
+	category vfs.DiskWriteCategory
 	// logIndex is stamped on each table that finishes while it is not 0.
 	logIndex uint64
 	// tableSize is the size at which addEntry starts a new table. 0: never.
@@ -78,7 +81,7 @@ func (w *tableWriter) addStateTable(span keyspace.Span, state storedState) error
 func (w *tableWriter) createTable() error {
 	e := w.engine
 	path := e.fs.PathJoin(e.options.Directory, stagingDirectory, fmt.Sprintf("%d.sst", e.stagingCount.Add(1)))
-	file, err := e.fs.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := e.fs.Create(path, cmp.Or(w.category, vfs.WriteCategoryUnspecified))
 	if err != nil {
 		return err
 	}
