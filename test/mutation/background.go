@@ -34,6 +34,31 @@ func init() {
 			tests:        []testName{{"internal/kv", "TestSweep_OfANewTermRunsRecentTimersBeforeItHasPassedTheSuspendedOnes"}},
 		},
 		{
+			name:         "suspended_timers_precede_those_of_an_outage",
+			replacements: []replacement{{"internal/kv/timer.go", "if e.timers.isReverseNext &&", "if false &&"}},
+			tests:        []testName{{"internal/kv", "TestSweep_OfANewTermRunsAnOverdueTimerBeforeTheSuspendedOnes"}},
+		},
+		{
+			name:         "reverse_sweep_omits_its_next_timer",
+			replacements: []replacement{{"internal/kv/timer.go", "isIncluded == s.isReverse", "!isIncluded && !s.isReverse"}},
+			tests:        []testName{{"internal/kv", "TestSweeps_FromBothEndsOfTheOldTimersOmitNone"}},
+		},
+		{
+			name:         "erasure_waiters_keep_credits",
+			replacements: []replacement{{"internal/shard/leader.go", "s.tickErasureWaiters()", ""}},
+			tests:        []testName{{"internal/shard", "TestRequest_ThatWaitsForAnErasureReleasesItsCreditAndItsMemory"}},
+		},
+		{
+			name:         "flushes_count_as_compaction_progress",
+			replacements: []replacement{{"internal/storage/engine/table_file.go", "f.category == rewriteCategory", "true"}},
+			tests:        []testName{{"internal/storage/engine", "TestCompactionProgress_DoesNotGrowWithFlushesWhileCompactionsAreStuck"}},
+		},
+		{
+			name:         "import_fails_at_unknown_outcome",
+			replacements: []replacement{{"internal/backup/bulk/lane.go", " || l.position != nil)", ")"}},
+			tests:        []testName{{"internal/backup/bulk", "TestImport_RepeatsWritesThatTimeOutWhileOthersAreAccepted"}},
+		},
+		{
 			name:         "sweep_window_counts_requests",
 			replacements: []replacement{{"internal/shard/sweep.go", "*l.operationCount", "*l.taskCount"}},
 			tests:        []testName{{"internal/shard", "TestSweepWindow_GrowsWithTheOperationsInProgress"}},

@@ -26,7 +26,7 @@ type ImportOptions struct {
 	ShardCount uint32
 	// Checkpoint, if set, resumes the import and records its progress. The caller saves it after an error.
 	Checkpoint *Checkpoint
-	// Timeout bounds the wait for one write, and the retries while no write is accepted. 0 means DefaultTimeout.
+	// Timeout bounds one attempt of a write, and the retries while no write is accepted. 0 means DefaultTimeout.
 	Timeout time.Duration
 	// IsCSV selects CSV with a header instead of JSON Lines.
 	IsCSV bool
@@ -107,13 +107,11 @@ func Import(ctx context.Context, input io.Reader, options ImportOptions) (Import
 	expiring := expiringKeys{}
 	go readChunks(groupCtx, input, resumed.Position, slices.Clone(resumed.Pending), options.ShardCount, expiring, chunks)
 
-	d := dispatcher{hasOnExpiry: resumed.Position.HasOnExpiry, counterWriter: counterWriter, checkpoint: options.Checkpoint, openExportCount: resumed.Position.OpenExportCount, expiring: expiring}
+	d := dispatcher{lineCount: resumed.Position.LineCount, hasOnExpiry: resumed.Position.HasOnExpiry, counterWriter: counterWriter, checkpoint: options.Checkpoint, openExportCount: resumed.Position.OpenExportCount, expiring: expiring}
 	for index := range d.lanes {
 		d.lanes[index] = make(chan laneJob, pipelineDepth+1)
 		writer := newLane(options, &progressTime)
-		if options.Checkpoint != nil {
-			writer.position = &onelogv1.ImportPosition{ImportId: options.id}
-		}
+		writer.position = &onelogv1.ImportPosition{ImportId: options.id}
 		group.Go(func() error { return runLane(groupCtx, writer, d.lanes[index]) })
 	}
 	group.Go(func() error { return d.dispatchChunks(groupCtx, chunks, pending) })
@@ -124,16 +122,13 @@ func Import(ctx context.Context, input io.Reader, options ImportOptions) (Import
 		err = counterWriter.checkEpochs(ctx)
 	}
 	summary.NeedsResume = d.hasOnExpiry
-	if err != nil || options.Checkpoint == nil {
-		return summary, err
-	}
 	// The shards may forget the import only once no run can repeat a chunk. That
 	// only frees space, so its failure does not change the outcome.
-	if options.Checkpoint.Save() == nil {
-		counterWriter.position = &onelogv1.ImportPosition{ImportId: options.id, Batch: options.Checkpoint.GetPosition().LineCount, EndsImport: true}
+	if options.Checkpoint == nil || err == nil && options.Checkpoint.Save() == nil {
+		counterWriter.position = &onelogv1.ImportPosition{ImportId: options.id, Batch: d.lineCount, EndsImport: true}
 		_ = counterWriter.writeToKnownShards(ctx, numberedRecord{})
 	}
-	return summary, nil
+	return summary, err
 }
 
 // readChunks starts the decoding of each chunk, and closes chunks after the last.
@@ -167,6 +162,8 @@ type dispatcher struct {
 	counterWriter *lane
 	// checkpoint may be nil.
 	checkpoint *Checkpoint
+	// lineCount is the end of the last chunk that a lane may have written.
+	lineCount uint64
 	// versionCounter is the highest one that this run has written.
 	versionCounter  uint64
 	openExportCount int
@@ -191,6 +188,7 @@ func (d *dispatcher) dispatchChunks(ctx context.Context, chunks <-chan *chunk, p
 		if err := d.prepareChunk(ctx, next); err != nil {
 			return err
 		}
+		d.lineCount = max(d.lineCount, next.end.LineCount)
 		done := make(chan writeCounts, laneCount)
 		for index, jobs := range d.lanes {
 			if err := sendValue(ctx, jobs, laneJob{next.lanes[index], done}); err != nil {

@@ -157,6 +157,67 @@ func TestImport_WaitsWhileItsOtherLanesUseAllCapacity(t *testing.T) {
 	})
 }
 
+// queuedStore finishes one write per second. One that it cannot finish by its deadline has an unknown outcome.
+type queuedStore struct {
+	*mapStore
+	nextTime time.Time
+	endCount int
+}
+
+func (s *queuedStore) Submit(ctx context.Context, message *onelogv1.Request, done func(*onelogv1.Response)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if message.ImportPosition.GetEndsImport() {
+		s.endCount++
+	}
+	message = message.CloneVT()
+	if message.Operations[0].Imported.GetVersionCounter() != 0 || message.ImportPosition.GetEndsImport() {
+		go s.mapStore.Submit(ctx, message, done)
+		return
+	}
+	if s.nextTime.Before(time.Now()) {
+		s.nextTime = time.Now()
+	}
+	if deadline, _ := ctx.Deadline(); s.nextTime.Add(time.Second).Before(deadline) {
+		s.nextTime = s.nextTime.Add(time.Second)
+		time.AfterFunc(time.Until(s.nextTime), func() { s.mapStore.Submit(ctx, message, done) })
+		return
+	}
+	context.AfterFunc(ctx, func() {
+		done(&onelogv1.Response{Id: message.Id, Outcome: request.Unknown, Error: request.NewError(onelogv1.ErrorCode_ERROR_CODE_TIMEOUT, "timeout")})
+	})
+}
+
+func TestImport_RepeatsWritesThatTimeOutWhileOthersAreAccepted(t *testing.T) {
+	for _, hasCheckpoint := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			lines, expected := buildLines(400, 400)
+			store := &queuedStore{mapStore: newMapStore(0)}
+			options := ImportOptions{Store: store, ShardCount: laneCount, Timeout: 10 * time.Second}
+			if hasCheckpoint {
+				var err error
+				options.Checkpoint, err = OpenCheckpoint(simdisk.New(1).Mount(), checkpointPath, &onelogv1.Routing{}, false)
+				require.NoError(t, err)
+			}
+			_, err := Import(t.Context(), joinLines(lines), options)
+			require.NoError(t, err)
+			require.Equal(t, expected, store.values)
+			require.Equal(t, laneCount, store.endCount)
+		})
+	}
+}
+
+func TestImport_FailsWhenAllWritesTimeOutAndEndsWithoutACheckpoint(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		lines, _ := buildLines(1, 1)
+		store := &queuedStore{mapStore: newMapStore(0), nextTime: time.Now().Add(time.Hour)}
+		_, err := Import(t.Context(), joinLines(lines), ImportOptions{Store: store})
+		require.ErrorContains(t, err, "line 1:")
+		require.Empty(t, store.values)
+		require.Equal(t, 1, store.endCount)
+	})
+}
+
 func TestImport_StopsExactlyAtAnInvalidLineAndResumes(t *testing.T) {
 	const lineCount, invalidIndex = 3 * chunkLineCount, chunkLineCount + 10
 	lines, expected := buildLines(lineCount, lineCount)

@@ -41,12 +41,12 @@ type lane struct {
 	store      Store
 	shardCount uint32
 	request    putRequest
-	// position is that of the current request, or nil if the shards do not track the import.
+	// position is that of the current request, or nil for the writes of version counters.
 	position *onelogv1.ImportPosition
 	// nextIndexes is scratch space: the next index of a batch, by shard ID.
 	nextIndexes map[uint32]uint32
 	timeout     time.Duration
-	// progressTime is when a write was last accepted. All lanes share it, because
+	// progressTime is when a write was last accepted, within minRetryDelay. All lanes share it, because
 	// they compete for the same capacity.
 	progressTime *atomic.Pointer[time.Time]
 	// limiter is shared too.
@@ -170,14 +170,13 @@ func (l *lane) removeSuperseded(batch []numberedRecord) []numberedRecord {
 	return slices.DeleteFunc(batch, func(r numberedRecord) bool { return l.winningLines[r.getID()] != r.lineNumber })
 }
 
-// writeBatch repeats refused writes, so that an import slows to the cluster's pace.
+// writeBatch repeats refused and timed-out writes, so that an import slows to the cluster's pace.
 func (l *lane) writeBatch(ctx context.Context, batch []numberedRecord) error {
 	delay, startTime := minRetryDelay, time.Now()
 	for {
 		refused, responses := batch[:0], l.submitBatch(ctx, batch)
 		if slices.ContainsFunc(responses, func(response *onelogv1.Response) bool { return response.Error == nil }) {
 			delay = minRetryDelay
-			l.progressTime.Store(new(time.Now()))
 		}
 		mayRetry := min(time.Since(startTime), time.Since(*l.progressTime.Load())) < l.timeout
 		for index, response := range responses {
@@ -193,7 +192,8 @@ func (l *lane) writeBatch(ctx context.Context, batch []numberedRecord) error {
 				}
 			case response.Outcome == request.ConditionFailed:
 				l.counts.existingCount++
-			case response.Outcome == request.NotApplied && request.IsTransient(response) && mayRetry:
+			// A shard applies each position once, so a repeat also resolves an unknown outcome.
+			case (response.Outcome == request.NotApplied || l.position != nil) && request.IsTransient(response) && mayRetry:
 				refused = append(refused, batch[index])
 			default:
 				return &LineError{batch[index].lineNumber, client.GetError(response)}
@@ -216,6 +216,10 @@ func (l *lane) submitBatch(ctx context.Context, batch []numberedRecord) []*onelo
 	var pending sync.WaitGroup
 	pending.Add(len(batch))
 	done := func(response *onelogv1.Response) {
+		// Another lane can reach its timeout before this batch has ended.
+		if response.Error == nil && time.Since(*l.progressTime.Load()) >= minRetryDelay {
+			l.progressTime.Store(new(time.Now()))
+		}
 		responses[response.Id] = response
 		pending.Done()
 	}
