@@ -71,9 +71,21 @@ the replica's last term can have assigned the ID after that version, and so comp
 | The time since 1970 in a recovered shard too | The IDs would exceed those of a recovery up to about 30 minutes after the first |
 | Compare each replica that is not loaded with the range of IDs of a loaded one | That order is not transitive, so `recover` could miss the longest log |
 
-**Limit.** The copies know nothing of the lost epoch, so only the wall clock orders the two. If the clock is behind the time of that epoch, the lost history ranks later, as before.
+**Limit,** which [a later fix](incomparable-histories.md) has removed. The copies know nothing of the lost epoch, so only the wall clock orders the two. If the clock is behind the time of that epoch, the lost history ranks later, as before.
 The versions and `recover` have the same dependency. `TestExpectedFailure_TrustWithAClockBehindOutranksAnEarlierTrust` sets the trusted clocks back by an hour.
 After rebuilds the shard stops until `recover`. After a move, once all nodes have returned with their data, the controller erases the trusted replicas, and reads return the lost value.
 
 **Tests.** `TestTrustDisks_OutranksAnEarlierTrustWithReplacedStores`, `TestTrustDisks_OutranksAnEarlierTrustWhoseShardHadMovedAway`, `TestRenumberHistory_OrdersEpochsAndRecoveriesByTime`
 and `TestSelectSource_DistinguishesTheReplicaIDsOfEpochsAndRecoveries`. All fail without the fix. Both cases also pass on ten real processes, in one run each.
+
+## No node can stop a returning majority in time
+
+Let a shard have moved from the nodes A to the nodes B, which are a majority of its voters and of the metadata group. All nodes stop. Then B starts, and gets no answer from A.
+
+1. In the first execution A is off, or has been discarded after the move. B has every acknowledged write, and the guarantees require it to serve.
+2. In the second, A has started from copies of before the move while B was off, the operator has trusted it, and it has acknowledged a write. A is now unreachable. B must not serve.
+
+B has received no message since the stop in either execution, so it acts alike in both. Only A can avoid the second, by refusing the trust. If B was added after the copies were taken, A has the same disks
+and gets the same answers as in a third execution, in which the shard has never moved and A is what `trust-disks` exists for. If A knows B as silent nodes, it does refuse, until `--ignore-silent-nodes`.
+So the first window needs either a start that waits for former members, or no `trust-disks`. The proof does not cover the time from B's first contact with A to the controller's next round, which was 0.5 s and 0.9 s.
+A check at the start could shorten that, and was not built.

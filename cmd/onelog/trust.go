@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -26,6 +27,7 @@ waits for "onelog resume". Without --accept-data-loss, the command only lists th
 	flags := addAdminFlags(command, changeTimeout)
 	acceptsLoss := command.Flags().Bool("accept-data-loss", false, "let the waiting replicas vote")
 	ignoresSilentNodes := command.Flags().Bool("ignore-silent-nodes", false, "continue although the nodes that do not answer can be a majority of a shard")
+	keptHistoryNumber := command.Flags().Uint64("keep-history", 0, `continue this one of the conflicting histories that "onelog status" lists for SHARD, and erase the others`)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		shardIDs, err := parseIDs("shard", arguments)
 		if err != nil {
@@ -40,6 +42,17 @@ waits for "onelog resume". Without --accept-data-loss, the command only lists th
 			if err := cluster.CheckShardID(admin.GetTopology(), shardID); err != nil {
 				return err
 			}
+		}
+		if command.Flags().Changed("keep-history") {
+			if len(shardIDs) != 1 || !*acceptsLoss {
+				return errors.New("nothing was changed: --keep-history needs exactly one SHARD and --accept-data-loss")
+			}
+			tolerateOutputErrors(command)
+			if err := admin.KeepHistory(command.Context(), shardIDs[0], *keptHistoryNumber); err != nil {
+				return err
+			}
+			fmt.Fprintf(command.ErrOrStderr(), "Kept history %d of shard %d.\n%s\n", *keptHistoryNumber, shardIDs[0], resumeAdvice)
+			return nil
 		}
 		survey := admin.TakeSurvey(command.Context())
 		if err := checkVotersArePresent(survey.ListReplacedVoters(shardIDs)); err != nil {

@@ -18,6 +18,8 @@ const ReplacedVoterAdvice = `restart their nodes with the data directories that 
 func (s *Status) listProblems() []Problem {
 	problems := slices.Concat(
 		describeReplicas(s.DivergedReplicas, "replicas have diverged", ""),
+		describeReplicas(s.ConflictingReplicas, "replicas have conflicting histories",
+			`Their shards have stopped. Run "onelog trust-disks SHARD --keep-history NUMBER --accept-data-loss", which erases the other histories.`),
 		s.listClockProblems(),
 		s.listElectionProblems(),
 		s.listNodeProblems(),
@@ -75,7 +77,7 @@ func (s *Status) listElectionProblems() []Problem {
 	for _, node := range s.Nodes {
 		isFaulty[node.ID] = node.getProblemKind() != kindNone
 	}
-	for _, replica := range slices.Concat(s.WaitingReplicas, s.ReplacedVoters, s.DivergedReplicas, s.DamagedReplicas) {
+	for _, replica := range slices.Concat(s.WaitingReplicas, s.ReplacedVoters, s.DivergedReplicas, s.ConflictingReplicas, s.DamagedReplicas) {
 		isExplained[replica.ShardID] = true
 	}
 	var shardIDs []uint32

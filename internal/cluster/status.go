@@ -45,6 +45,8 @@ type Status struct {
 	DisconnectedVoters []ShardProblem `json:"disconnected_voters"`
 	// ReplacedVoters leave their shards without a majority, because their nodes run with other data directories.
 	ReplacedVoters []ShardProblem `json:"replaced_voters"`
+	// ConflictingReplicas have stopped until an operator keeps one of their shard's histories.
+	ConflictingReplicas []ShardProblem `json:"conflicting_replicas,omitempty"`
 	// DivergedReplicas have stopped, because their shard has committed two histories.
 	DivergedReplicas []ShardProblem `json:"diverged_replicas"`
 	// DamagedReplicas have failed a checksum, and are not repaired yet.
@@ -193,6 +195,7 @@ func (s *Survey) GetStatus() *Status {
 		WaitingLearners:       s.listWaitingLearners(),
 		DisconnectedVoters:    s.listDisconnectedVoters(),
 		ReplacedVoters:        s.ListReplacedVoters(nil),
+		ConflictingReplicas:   s.ListConflictingReplicas(),
 		DivergedReplicas:      s.listProblems((*nodev1.ReplicaStatus).GetDivergence),
 		DamagedReplicas:       s.listProblems((*nodev1.ReplicaStatus).GetDamage),
 		UnderReplicatedShards: []uint32{},

@@ -15,6 +15,9 @@ import (
 // maxTermStartCount bounds AppliedState.TermStarts.
 const maxTermStartCount = 16
 
+// maxEarlierHistoryCount bounds Membership.EarlierHistoryNumbers. An omitted history counts as incomparable, which is safe.
+const maxEarlierHistoryCount = 16
+
 // AppendTermStart returns starts with the first entry of a later term, and does not modify starts. At the bound it
 // drops the oldest one that does not follow TrustDisk, because a replica with the other history may return at any time.
 func AppendTermStart(starts []*nodev1.TermStart, index, term uint64) []*nodev1.TermStart {
@@ -35,10 +38,14 @@ func AppendTermStart(starts []*nodev1.TermStart, index, term uint64) []*nodev1.T
 // also of an epoch that membership precedes. The sum covers a clock that is behind.
 func renumberHistory(membership *nodev1.Membership, term uint64) *nodev1.Membership {
 	membership = membership.CloneVT()
-	membership.HistoryNumber = term
+	earlier := slices.Concat(membership.EarlierHistoryNumbers, []uint64{membership.HistoryNumber})
+	membership.HistoryNumber, membership.EarlierHistoryNumbers = term, earlier[max(0, len(earlier)-maxEarlierHistoryCount):]
 	membership.NextReplicaId = max(membership.NextReplicaId+format.ReplicaIDsPerSecond, format.GetEpochReplicaID(membership.Version, term))
 	return membership
 }
+
+// RaiseTerm makes the replica a follower in term, if that is later than its own.
+func (g *Group) RaiseTerm(term uint64) { g.adoptTerm(term) }
 
 // AdvancePosition applies the next committed entry to the index, the terms and the membership of position.
 func AdvancePosition(position *nodev1.AppliedState, entry *raftpb.Entry) (err error) {

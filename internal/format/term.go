@@ -46,10 +46,19 @@ func GetEpochReplicaID(membershipVersion, term uint64) uint64 {
 	return recoverySeconds*VersionsPerSecond + (max(GetEpoch(term), recoverySeconds)-recoverySeconds)*ReplicaIDsPerSecond
 }
 
-// HasTrustedReplica reports whether one of a store's replicas is in an epoch, and not revoked. If topology no longer lists that
-// store, trust-disks has accepted the loss of its replacement, and the store can have the only copies of the later writes.
+// ChooseEpochAfter returns the first term of an epoch that follows term and now, and whose replica IDs exceed those of membership.
+func ChooseEpochAfter(membership *nodev1.Membership, term uint64, now time.Time) uint64 {
+	recoverySeconds := membership.Version / VersionsPerSecond
+	lastEpoch := recoverySeconds + (membership.NextReplicaId-recoverySeconds*VersionsPerSecond)/ReplicaIDsPerSecond
+	return ChooseNextEpoch(max(term, lastEpoch<<epochShift), now)
+}
+
+// HasTrustedReplica reports whether one of a store's replicas is in an epoch, and revoked at most by an incomparable history. If topology
+// no longer lists that store, trust-disks has accepted the loss of its replacement, and the store can have the only copies of the later writes.
 func HasTrustedReplica(topology *nodev1.Topology, replicas []*nodev1.ReplicaStatus) bool {
 	return slices.ContainsFunc(replicas, func(replica *nodev1.ReplicaStatus) bool {
-		return BeginsEpoch(0, replica.Term) && !topology.IsRevoked(replica.ShardId, replica.ReplicaId, replica.Membership)
+		return BeginsEpoch(0, replica.Term) && !topology.HistoryConflicts[replica.ShardId].Abandons(replica.Membership.GetHistoryNumber()) &&
+			(!topology.IsRevoked(replica.ShardId, replica.ReplicaId, replica.Membership) ||
+				topology.FindValidReplicas(replica.ShardId).ToMembership().IsIncomparableWith(replica.Membership))
 	})
 }

@@ -103,7 +103,16 @@ func (s *store) applyPlacement(hosted *hostedReplica) {
 
 // isRevoked reports whether a replica must stay inactive and answer no message. A recovery can still read it.
 func (w *worker) isRevoked(hosted *hostedReplica) bool {
-	return w.store.node.LoadTopology().IsRevoked(hosted.GetShard(), hosted.GetID(), hosted.GetMembership())
+	topology, membership := w.store.node.LoadTopology(), hosted.GetMembership()
+	return topology.IsRevoked(hosted.GetShard(), hosted.GetID(), membership) || topology.HistoryConflicts[hosted.GetShard()].Stops(membership)
+}
+
+// continueKeptHistory begins the epoch that ends a conflict of histories.
+func (w *worker) continueKeptHistory(hosted *hostedReplica) {
+	if conflict := w.store.node.LoadTopology().HistoryConflicts[hosted.GetShard()]; hosted.IsActive() && conflict.Keeps(hosted.GetMembership()) {
+		hosted.RaiseTerm(conflict.FirstTerm)
+		w.markDirty(hosted)
+	}
 }
 
 func (w *worker) applyTopology() {
@@ -119,6 +128,7 @@ func (w *worker) applyTopology() {
 			hosted.Deactivate()
 			w.markDirty(hosted)
 		}
+		w.continueKeptHistory(hosted)
 	}
 }
 
@@ -154,6 +164,7 @@ func (w *worker) activateReplica(hosted *hostedReplica, conditions activationCon
 		return true
 	}
 	hosted.Activate()
+	w.continueKeptHistory(hosted)
 	w.markDirty(hosted)
 	return isPending
 }

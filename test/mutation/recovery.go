@@ -35,8 +35,13 @@ var recoveryMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestTrustDisks_KeepsFormerStoresWhenTheMissingNodeReturns")},
 	},
 	{
+		name:         "incomparable_history_erased",
+		replacements: []replacement{{"internal/cluster/planner/history_conflict.go", "len(historyNumbers) == 1", "len(historyNumbers) >= 1"}},
+		tests:        []testName{nameSimulationTest("TestTrustDisks_StopsAShardWithIncomparableHistoriesUntilOneIsKept")},
+	},
+	{
 		name:         "epoch_skips_no_replica_ids",
-		replacements: []replacement{{"internal/format/term.go", "ReplicaIDsPerSecond = 1 << 10", "ReplicaIDsPerSecond = 0"}},
+		replacements: []replacement{{"internal/consensus/history.go", "membership.NextReplicaId = max(", "_ = max("}},
 		tests:        []testName{nameSimulationTest("TestTrustDisks_KeepsServingFromReplacedStores")},
 	},
 	{

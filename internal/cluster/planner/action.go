@@ -85,7 +85,7 @@ func (p *Planner) StartActions() []Action {
 	learnerCounts := p.countLearners()
 	for _, id := range p.unsettled {
 		shard := &p.shards[id]
-		if shard.isBusy {
+		if shard.isBusy || p.isInConflict(id) {
 			continue
 		}
 		action, found := p.planShard(id, learnerCounts)

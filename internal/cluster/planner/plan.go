@@ -39,7 +39,8 @@ func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
 	hasChanged = hasChanged || formatVersion != p.plan.Topology.FormatVersion || reservedVersion != p.plan.Topology.ReservedFormatVersion
 	hasChanged = hasChanged || slices.ContainsFunc(p.unsettled, p.needsRevocation)
 	retainingNodes, hasNewRetainingNodes := p.proposeRetainingNodes(now)
-	hasChanged = hasChanged || hasNewRetainingNodes
+	historyConflicts, hasNewConflict := p.proposeHistoryConflicts(now)
+	hasChanged = hasChanged || hasNewRetainingNodes || hasNewConflict
 	var finished []uint32
 	exchanged := make(map[uint32]*nodev1.Placement)
 	if !now.Before(p.nextPublishTime) {
@@ -62,7 +63,7 @@ func (p *Planner) ProposePlan(now time.Time) *adminv1.Plan {
 	p.nextPublishTime = now.Add(publishDelayPerNode * time.Duration(len(descriptors)))
 	plan := p.plan.CloneVT()
 	plan.Topology.Version++
-	plan.Topology.Nodes, plan.Topology.RetainingNodes = descriptors, retainingNodes
+	plan.Topology.Nodes, plan.Topology.RetainingNodes, plan.Topology.HistoryConflicts = descriptors, retainingNodes, historyConflicts
 	plan.Topology.FormatVersion, plan.Topology.ReservedFormatVersion = formatVersion, reservedVersion
 	if hasFormerStores(descriptors) {
 		plan.Topology.ValidReplicas = p.proposeValidReplicas()

@@ -18,6 +18,9 @@ func hasFormerStores(descriptors []*nodev1.NodeDescriptor) bool {
 
 func listValidReplicas(membership *nodev1.Membership) *nodev1.ValidReplicas {
 	valid := &nodev1.ValidReplicas{NextReplicaId: membership.GetNextReplicaId(), MembershipVersion: membership.GetVersion()}
+	if earlier := membership.GetEarlierHistoryNumbers(); len(earlier) > 0 {
+		valid.HistoryNumber, valid.EarlierHistoryNumbers = membership.HistoryNumber, earlier
+	}
 	for _, member := range membership.GetMembers() {
 		if !member.IsPlaceholder() {
 			valid.ReplicaIds = append(valid.ReplicaIds, member.ReplicaId)

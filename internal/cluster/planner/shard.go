@@ -101,7 +101,7 @@ func (s *shardState) isRemoved(replica Replica) bool {
 // isGone reports whether a member is damaged, missing, outdated, or in a store that has left its node.
 func (p *Planner) isGone(shard *shardState, member *nodev1.Member) bool {
 	node := p.nodes[member.NodeId]
-	return node == nil || member.StoreId != node.descriptor.StoreId || shard.isOutdated(member, node) ||
+	return node == nil || member.StoreId != node.descriptor.StoreId || shard.isOutdated(member, node) || p.isAbandoned(shard, member) ||
 		node.damage != nil && node.damage.storeID == member.StoreId ||
 		member.ReplicaId == shard.missingReplicaID && node.full.Round >= shard.missingRound+missingRounds
 }

@@ -1,14 +1,16 @@
 package sim
 
 import (
+	"context"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
-	"github.com/dorellpay/onelog/internal/recovery"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
@@ -210,47 +212,98 @@ func TestTrustDisks_OutranksAnEarlierTrustWithReplacedStores(t *testing.T) {
 	}, (*trustedFleet).followRunbook)
 }
 
-func TestTrustDisks_OutranksAnEarlierTrustWhoseShardHadMovedAway(t *testing.T) {
+// runSecondTrust trusts copies from before an earlier trust-disks, whose wall clocks are shifted by clockOffset.
+func runSecondTrust(t *testing.T, clockOffset time.Duration, changeMembers, afterTrust func(*trustedFleet)) {
 	runTrustedFleet(t, 5, lastShardID, func(f *trustedFleet) {
 		f.trustCurrentDisks()
-		f.drainTrustedNodes()
-	}, (*trustedFleet).followRunbook)
+		changeMembers(f)
+		setClocks(clockOffset, f.trusted...)
+	}, func(f *trustedFleet) {
+		setClocks(0, f.trusted...)
+		afterTrust(f)
+	})
 }
 
-// The second epoch has an earlier time than the first, so the lost history is the later one. The required behavior is that followRunbook passes.
-func TestExpectedFailure_TrustWithAClockBehindOutranksAnEarlierTrust(t *testing.T) {
-	runSecondTrust := func(t *testing.T, changeMembers, afterTrust func(*trustedFleet)) {
-		runTrustedFleet(t, 5, lastShardID, func(f *trustedFleet) {
-			f.trustCurrentDisks()
-			changeMembers(f)
-			setClocks(-time.Hour, f.trusted...)
-		}, func(f *trustedFleet) {
-			setClocks(0, f.trusted...)
-			afterTrust(f)
+// requireStoppedShard returns the history of each node with a replica of the last shard.
+func (f *trustedFleet) requireStoppedShard() (historyNumbers map[uint32]uint64) {
+	time.Sleep(30 * time.Second)
+	historyNumbers = map[uint32]uint64{}
+	require.NoError(f.t, f.runAsOperator(f.ctx, time.Minute, func(ctx context.Context, admin *cluster.Client) error {
+		survey := admin.TakeSurvey(ctx)
+		require.NotEmpty(f.t, survey.GetStatus().ConflictingReplicas)
+		require.Nil(f.t, survey.Shards[lastShardID].Leader.Status)
+		for _, replica := range survey.Shards[lastShardID].Replicas {
+			historyNumbers[replica.NodeID] = replica.Status.Membership.GetHistoryNumber()
+		}
+		return nil
+	}))
+	for _, machine := range f.trusted {
+		require.Contains(f.t, historyNumbers, machine.id, "the replica with the writes since trust-disks")
+	}
+	return historyNumbers
+}
+
+func (f *trustedFleet) keepHistory(historyNumber uint64) error {
+	return f.runAsOperator(f.ctx, time.Minute, func(ctx context.Context, admin *cluster.Client) error {
+		return admin.KeepHistory(cluster.WithRetryPolicy(ctx, cluster.RetryPolicy{Timeout: 20 * time.Second}), lastShardID, historyNumber)
+	})
+}
+
+func (f *trustedFleet) keepTrustedHistory() {
+	historyNumber := f.requireStoppedShard()[f.trusted[0].id]
+	require.ErrorContains(f.t, f.keepHistory(historyNumber+1), "is not among the conflicting histories")
+	require.NoError(f.t, f.keepHistory(historyNumber))
+}
+
+func TestTrustDisks_StopsAShardWithIncomparableHistoriesUntilOneIsKept(t *testing.T) {
+	for _, clockOffset := range []time.Duration{0, -time.Hour} {
+		t.Run(clockOffset.String(), func(t *testing.T) {
+			runSecondTrust(t, clockOffset, (*trustedFleet).drainTrustedNodes, func(f *trustedFleet) {
+				f.startNodes()
+				f.keepTrustedHistory()
+				require.NoError(f.t, f.cancelDrains())
+				f.waitUntilHealthy()
+				f.requireValues()
+			})
 		})
 	}
-	t.Run("replaced stores", func(t *testing.T) {
-		runSecondTrust(t, (*trustedFleet).replaceTrustedStores, func(f *trustedFleet) {
-			for _, machine := range f.intact {
-				machine.startProcess()
-			}
-			time.Sleep(10 * time.Second)
-			f.replaceMachines(f.missing...)
-			time.Sleep(10 * time.Second)
-			require.False(f.t, f.trusted[0].requireStatus().Ready)
-			_, err := f.recoverWithOptions(recovery.SourceOptions{})
-			require.NoError(f.t, err)
-			f.waitUntilHealthy()
-			f.requireValues()
-		})
+}
+
+// Neither history can move before the choice, and the conflict outlasts a restart.
+func TestTrustDisks_KeepsTheHistoryOfTheEarlierTrustOnRequest(t *testing.T) {
+	runSecondTrust(t, 0, (*trustedFleet).drainTrustedNodes, func(f *trustedFleet) {
+		f.startNodes()
+		historyNumbers := f.requireStoppedShard()
+		f.crashNodes(simdisk.ProcessCrash, f.nodes...)
+		f.startNodes()
+		require.Equal(f.t, historyNumbers, f.requireStoppedShard())
+		require.NoError(f.t, f.keepHistory(slices.Min(slices.Collect(maps.Values(historyNumbers)))))
+		require.ErrorContains(f.t, f.keepHistory(historyNumbers[f.trusted[0].id]), "has already kept history")
+		require.NoError(f.t, f.cancelDrains())
+		f.waitUntilHealthy()
+		require.Equal(f.t, "lost", f.readValue(f.trustedKey))
 	})
-	t.Run("moved shard", func(t *testing.T) {
-		runSecondTrust(t, (*trustedFleet).drainTrustedNodes, func(f *trustedFleet) {
-			f.startNodes()
-			time.Sleep(30 * time.Second)
-			require.Equal(f.t, "lost", f.readValue(f.trustedKey))
-			require.Empty(f.t, f.trusted[0].requireStatus().Replicas, "the replica with the writes since trust-disks")
-		})
+}
+
+// Only the revocations in the topology remain of the earlier history.
+func TestTrustDisks_KeepsReplacedStoresWhoseClocksWereBehind(t *testing.T) {
+	runSecondTrust(t, -time.Hour, (*trustedFleet).replaceTrustedStores, func(f *trustedFleet) {
+		for _, machine := range f.intact {
+			machine.startProcess()
+		}
+		f.keepTrustedHistory()
+		f.rebuildMissingNodes()
+	})
+}
+
+func TestTrustDisks_ContinuesAnEarlierTrustWithoutAConflict(t *testing.T) {
+	runTrustedFleet(t, 5, lastShardID, func(*trustedFleet) {}, func(f *trustedFleet) {
+		f.followRunbook()
+		f.trustCurrentDisks()
+		f.drainAndWait(f.trusted[0])
+		require.NoError(f.t, f.cancelDrains())
+		require.Empty(f.t, f.waitUntilBalanced().topology.HistoryConflicts)
+		f.requireValues()
 	})
 }
 

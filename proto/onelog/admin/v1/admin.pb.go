@@ -560,6 +560,58 @@ func (x *SetReplicaCountRequest) GetReplicaCount() uint32 {
 	return 0
 }
 
+type KeepHistoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardId       uint32                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	HistoryNumber uint64                 `protobuf:"fixed64,2,opt,name=history_number,json=historyNumber,proto3" json:"history_number,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepHistoryRequest) Reset() {
+	*x = KeepHistoryRequest{}
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepHistoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepHistoryRequest) ProtoMessage() {}
+
+func (x *KeepHistoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepHistoryRequest.ProtoReflect.Descriptor instead.
+func (*KeepHistoryRequest) Descriptor() ([]byte, []int) {
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *KeepHistoryRequest) GetShardId() uint32 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *KeepHistoryRequest) GetHistoryNumber() uint64 {
+	if x != nil {
+		return x.HistoryNumber
+	}
+	return 0
+}
+
 type RelayCallRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The recipient, which must be in the relay's topology.
@@ -573,7 +625,7 @@ type RelayCallRequest struct {
 
 func (x *RelayCallRequest) Reset() {
 	*x = RelayCallRequest{}
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +637,7 @@ func (x *RelayCallRequest) String() string {
 func (*RelayCallRequest) ProtoMessage() {}
 
 func (x *RelayCallRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[10]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +650,7 @@ func (x *RelayCallRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCallRequest.ProtoReflect.Descriptor instead.
 func (*RelayCallRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RelayCallRequest) GetClientAddress() string {
@@ -631,7 +683,7 @@ type RelayCallResponse struct {
 
 func (x *RelayCallResponse) Reset() {
 	*x = RelayCallResponse{}
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +695,7 @@ func (x *RelayCallResponse) String() string {
 func (*RelayCallResponse) ProtoMessage() {}
 
 func (x *RelayCallResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_admin_v1_admin_proto_msgTypes[11]
+	mi := &file_onelog_admin_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +708,7 @@ func (x *RelayCallResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayCallResponse.ProtoReflect.Descriptor instead.
 func (*RelayCallResponse) Descriptor() ([]byte, []int) {
-	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_onelog_admin_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RelayCallResponse) GetReply() []byte {
@@ -716,13 +768,16 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\x18RevokeCertificateRequest\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"=\n" +
 	"\x16SetReplicaCountRequest\x12#\n" +
-	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\"k\n" +
+	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\"V\n" +
+	"\x12KeepHistoryRequest\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12%\n" +
+	"\x0ehistory_number\x18\x02 \x01(\x06R\rhistoryNumber\"k\n" +
 	"\x10RelayCallRequest\x12%\n" +
 	"\x0eclient_address\x18\x01 \x01(\tR\rclientAddress\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12\x18\n" +
 	"\arequest\x18\x03 \x01(\fR\arequest\")\n" +
 	"\x11RelayCallResponse\x12\x14\n" +
-	"\x05reply\x18\x01 \x01(\fR\x05reply2\xc9\x06\n" +
+	"\x05reply\x18\x01 \x01(\fR\x05reply2\x94\a\n" +
 	"\x05Admin\x12A\n" +
 	"\aGetPlan\x12\x1f.onelog.admin.v1.GetPlanRequest\x1a\x15.onelog.admin.v1.Plan\x12E\n" +
 	"\tReconcile\x12!.onelog.admin.v1.ReconcileRequest\x1a\x15.onelog.admin.v1.Plan\x12C\n" +
@@ -734,7 +789,8 @@ const file_onelog_admin_v1_admin_proto_rawDesc = "" +
 	"\vFenceStores\x12#.onelog.admin.v1.FenceStoresRequest\x1a\x15.onelog.admin.v1.Plan\x12Q\n" +
 	"\x0fSetReplicaCount\x12'.onelog.admin.v1.SetReplicaCountRequest\x1a\x15.onelog.admin.v1.Plan\x12U\n" +
 	"\x11RevokeCertificate\x12).onelog.admin.v1.RevokeCertificateRequest\x1a\x15.onelog.admin.v1.Plan\x12L\n" +
-	"\x12RaiseFormatVersion\x12\x1f.onelog.admin.v1.GetPlanRequest\x1a\x15.onelog.admin.v1.Plan\x12R\n" +
+	"\x12RaiseFormatVersion\x12\x1f.onelog.admin.v1.GetPlanRequest\x1a\x15.onelog.admin.v1.Plan\x12I\n" +
+	"\vKeepHistory\x12#.onelog.admin.v1.KeepHistoryRequest\x1a\x15.onelog.admin.v1.Plan\x12R\n" +
 	"\tRelayCall\x12!.onelog.admin.v1.RelayCallRequest\x1a\".onelog.admin.v1.RelayCallResponseB;Z9github.com/dorellpay/onelog/proto/onelog/admin/v1;adminv1b\x06proto3"
 
 var (
@@ -749,7 +805,7 @@ func file_onelog_admin_v1_admin_proto_rawDescGZIP() []byte {
 	return file_onelog_admin_v1_admin_proto_rawDescData
 }
 
-var file_onelog_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_onelog_admin_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_onelog_admin_v1_admin_proto_goTypes = []any{
 	(*Plan)(nil),                     // 0: onelog.admin.v1.Plan
 	(*Copyset)(nil),                  // 1: onelog.admin.v1.Copyset
@@ -761,24 +817,25 @@ var file_onelog_admin_v1_admin_proto_goTypes = []any{
 	(*FenceStoresRequest)(nil),       // 7: onelog.admin.v1.FenceStoresRequest
 	(*RevokeCertificateRequest)(nil), // 8: onelog.admin.v1.RevokeCertificateRequest
 	(*SetReplicaCountRequest)(nil),   // 9: onelog.admin.v1.SetReplicaCountRequest
-	(*RelayCallRequest)(nil),         // 10: onelog.admin.v1.RelayCallRequest
-	(*RelayCallResponse)(nil),        // 11: onelog.admin.v1.RelayCallResponse
-	nil,                              // 12: onelog.admin.v1.Plan.TargetsEntry
-	nil,                              // 13: onelog.admin.v1.Plan.SaturationRatesEntry
-	nil,                              // 14: onelog.admin.v1.Plan.DowntimesMsEntry
-	nil,                              // 15: onelog.admin.v1.FenceStoresRequest.PlacementsEntry
-	(*v1.Topology)(nil),              // 16: onelog.node.v1.Topology
-	(*v1.Placement)(nil),             // 17: onelog.node.v1.Placement
+	(*KeepHistoryRequest)(nil),       // 10: onelog.admin.v1.KeepHistoryRequest
+	(*RelayCallRequest)(nil),         // 11: onelog.admin.v1.RelayCallRequest
+	(*RelayCallResponse)(nil),        // 12: onelog.admin.v1.RelayCallResponse
+	nil,                              // 13: onelog.admin.v1.Plan.TargetsEntry
+	nil,                              // 14: onelog.admin.v1.Plan.SaturationRatesEntry
+	nil,                              // 15: onelog.admin.v1.Plan.DowntimesMsEntry
+	nil,                              // 16: onelog.admin.v1.FenceStoresRequest.PlacementsEntry
+	(*v1.Topology)(nil),              // 17: onelog.node.v1.Topology
+	(*v1.Placement)(nil),             // 18: onelog.node.v1.Placement
 }
 var file_onelog_admin_v1_admin_proto_depIdxs = []int32{
-	16, // 0: onelog.admin.v1.Plan.topology:type_name -> onelog.node.v1.Topology
-	12, // 1: onelog.admin.v1.Plan.targets:type_name -> onelog.admin.v1.Plan.TargetsEntry
-	13, // 2: onelog.admin.v1.Plan.saturation_rates:type_name -> onelog.admin.v1.Plan.SaturationRatesEntry
-	14, // 3: onelog.admin.v1.Plan.downtimes_ms:type_name -> onelog.admin.v1.Plan.DowntimesMsEntry
+	17, // 0: onelog.admin.v1.Plan.topology:type_name -> onelog.node.v1.Topology
+	13, // 1: onelog.admin.v1.Plan.targets:type_name -> onelog.admin.v1.Plan.TargetsEntry
+	14, // 2: onelog.admin.v1.Plan.saturation_rates:type_name -> onelog.admin.v1.Plan.SaturationRatesEntry
+	15, // 3: onelog.admin.v1.Plan.downtimes_ms:type_name -> onelog.admin.v1.Plan.DowntimesMsEntry
 	1,  // 4: onelog.admin.v1.Plan.original_copysets:type_name -> onelog.admin.v1.Copyset
-	15, // 5: onelog.admin.v1.FenceStoresRequest.placements:type_name -> onelog.admin.v1.FenceStoresRequest.PlacementsEntry
-	17, // 6: onelog.admin.v1.Plan.TargetsEntry.value:type_name -> onelog.node.v1.Placement
-	17, // 7: onelog.admin.v1.FenceStoresRequest.PlacementsEntry.value:type_name -> onelog.node.v1.Placement
+	16, // 5: onelog.admin.v1.FenceStoresRequest.placements:type_name -> onelog.admin.v1.FenceStoresRequest.PlacementsEntry
+	18, // 6: onelog.admin.v1.Plan.TargetsEntry.value:type_name -> onelog.node.v1.Placement
+	18, // 7: onelog.admin.v1.FenceStoresRequest.PlacementsEntry.value:type_name -> onelog.node.v1.Placement
 	2,  // 8: onelog.admin.v1.Admin.GetPlan:input_type -> onelog.admin.v1.GetPlanRequest
 	3,  // 9: onelog.admin.v1.Admin.Reconcile:input_type -> onelog.admin.v1.ReconcileRequest
 	4,  // 10: onelog.admin.v1.Admin.AddNodes:input_type -> onelog.admin.v1.AddNodesRequest
@@ -789,20 +846,22 @@ var file_onelog_admin_v1_admin_proto_depIdxs = []int32{
 	9,  // 15: onelog.admin.v1.Admin.SetReplicaCount:input_type -> onelog.admin.v1.SetReplicaCountRequest
 	8,  // 16: onelog.admin.v1.Admin.RevokeCertificate:input_type -> onelog.admin.v1.RevokeCertificateRequest
 	2,  // 17: onelog.admin.v1.Admin.RaiseFormatVersion:input_type -> onelog.admin.v1.GetPlanRequest
-	10, // 18: onelog.admin.v1.Admin.RelayCall:input_type -> onelog.admin.v1.RelayCallRequest
-	0,  // 19: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
-	0,  // 20: onelog.admin.v1.Admin.Reconcile:output_type -> onelog.admin.v1.Plan
-	0,  // 21: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 22: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 23: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
-	0,  // 24: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
-	0,  // 25: onelog.admin.v1.Admin.FenceStores:output_type -> onelog.admin.v1.Plan
-	0,  // 26: onelog.admin.v1.Admin.SetReplicaCount:output_type -> onelog.admin.v1.Plan
-	0,  // 27: onelog.admin.v1.Admin.RevokeCertificate:output_type -> onelog.admin.v1.Plan
-	0,  // 28: onelog.admin.v1.Admin.RaiseFormatVersion:output_type -> onelog.admin.v1.Plan
-	11, // 29: onelog.admin.v1.Admin.RelayCall:output_type -> onelog.admin.v1.RelayCallResponse
-	19, // [19:30] is the sub-list for method output_type
-	8,  // [8:19] is the sub-list for method input_type
+	10, // 18: onelog.admin.v1.Admin.KeepHistory:input_type -> onelog.admin.v1.KeepHistoryRequest
+	11, // 19: onelog.admin.v1.Admin.RelayCall:input_type -> onelog.admin.v1.RelayCallRequest
+	0,  // 20: onelog.admin.v1.Admin.GetPlan:output_type -> onelog.admin.v1.Plan
+	0,  // 21: onelog.admin.v1.Admin.Reconcile:output_type -> onelog.admin.v1.Plan
+	0,  // 22: onelog.admin.v1.Admin.AddNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 23: onelog.admin.v1.Admin.DrainNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 24: onelog.admin.v1.Admin.RemoveNodes:output_type -> onelog.admin.v1.Plan
+	0,  // 25: onelog.admin.v1.Admin.SetNodeAddress:output_type -> onelog.admin.v1.Plan
+	0,  // 26: onelog.admin.v1.Admin.FenceStores:output_type -> onelog.admin.v1.Plan
+	0,  // 27: onelog.admin.v1.Admin.SetReplicaCount:output_type -> onelog.admin.v1.Plan
+	0,  // 28: onelog.admin.v1.Admin.RevokeCertificate:output_type -> onelog.admin.v1.Plan
+	0,  // 29: onelog.admin.v1.Admin.RaiseFormatVersion:output_type -> onelog.admin.v1.Plan
+	0,  // 30: onelog.admin.v1.Admin.KeepHistory:output_type -> onelog.admin.v1.Plan
+	12, // 31: onelog.admin.v1.Admin.RelayCall:output_type -> onelog.admin.v1.RelayCallResponse
+	20, // [20:32] is the sub-list for method output_type
+	8,  // [8:20] is the sub-list for method input_type
 	8,  // [8:8] is the sub-list for extension type_name
 	8,  // [8:8] is the sub-list for extension extendee
 	0,  // [0:8] is the sub-list for field type_name
@@ -819,7 +878,7 @@ func file_onelog_admin_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_admin_v1_admin_proto_rawDesc), len(file_onelog_admin_v1_admin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,7 @@ const (
 	Admin_SetReplicaCount_FullMethodName    = "/onelog.admin.v1.Admin/SetReplicaCount"
 	Admin_RevokeCertificate_FullMethodName  = "/onelog.admin.v1.Admin/RevokeCertificate"
 	Admin_RaiseFormatVersion_FullMethodName = "/onelog.admin.v1.Admin/RaiseFormatVersion"
+	Admin_KeepHistory_FullMethodName        = "/onelog.admin.v1.Admin/KeepHistory"
 	Admin_RelayCall_FullMethodName          = "/onelog.admin.v1.Admin/RelayCall"
 )
 
@@ -60,6 +61,8 @@ type AdminClient interface {
 	RevokeCertificate(ctx context.Context, in *RevokeCertificateRequest, opts ...grpc.CallOption) (*Plan, error)
 	// RaiseFormatVersion sets the controller's format version without the nodes that are down, and fails if a running one lacks it.
 	RaiseFormatVersion(ctx context.Context, in *GetPlanRequest, opts ...grpc.CallOption) (*Plan, error)
+	// KeepHistory ends a HistoryConflict. The controller then erases the replicas of the other histories.
+	KeepHistory(ctx context.Context, in *KeepHistoryRequest, opts ...grpc.CallOption) (*Plan, error)
 	// RelayCall makes a unary call of the Node service, or GetPlan, for a node that cannot
 	// reach the recipient. Unlike the other calls, every node serves it.
 	RelayCall(ctx context.Context, in *RelayCallRequest, opts ...grpc.CallOption) (*RelayCallResponse, error)
@@ -173,6 +176,16 @@ func (c *adminClient) RaiseFormatVersion(ctx context.Context, in *GetPlanRequest
 	return out, nil
 }
 
+func (c *adminClient) KeepHistory(ctx context.Context, in *KeepHistoryRequest, opts ...grpc.CallOption) (*Plan, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Plan)
+	err := c.cc.Invoke(ctx, Admin_KeepHistory_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) RelayCall(ctx context.Context, in *RelayCallRequest, opts ...grpc.CallOption) (*RelayCallResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RelayCallResponse)
@@ -211,6 +224,8 @@ type AdminServer interface {
 	RevokeCertificate(context.Context, *RevokeCertificateRequest) (*Plan, error)
 	// RaiseFormatVersion sets the controller's format version without the nodes that are down, and fails if a running one lacks it.
 	RaiseFormatVersion(context.Context, *GetPlanRequest) (*Plan, error)
+	// KeepHistory ends a HistoryConflict. The controller then erases the replicas of the other histories.
+	KeepHistory(context.Context, *KeepHistoryRequest) (*Plan, error)
 	// RelayCall makes a unary call of the Node service, or GetPlan, for a node that cannot
 	// reach the recipient. Unlike the other calls, every node serves it.
 	RelayCall(context.Context, *RelayCallRequest) (*RelayCallResponse, error)
@@ -253,6 +268,9 @@ func (UnimplementedAdminServer) RevokeCertificate(context.Context, *RevokeCertif
 }
 func (UnimplementedAdminServer) RaiseFormatVersion(context.Context, *GetPlanRequest) (*Plan, error) {
 	return nil, status.Error(codes.Unimplemented, "method RaiseFormatVersion not implemented")
+}
+func (UnimplementedAdminServer) KeepHistory(context.Context, *KeepHistoryRequest) (*Plan, error) {
+	return nil, status.Error(codes.Unimplemented, "method KeepHistory not implemented")
 }
 func (UnimplementedAdminServer) RelayCall(context.Context, *RelayCallRequest) (*RelayCallResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RelayCall not implemented")
@@ -458,6 +476,24 @@ func _Admin_RaiseFormatVersion_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_KeepHistory_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(KeepHistoryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).KeepHistory(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_KeepHistory_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).KeepHistory(ctx, req.(*KeepHistoryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_RelayCall_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RelayCallRequest)
 	if err := dec(in); err != nil {
@@ -522,6 +558,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RaiseFormatVersion",
 			Handler:    _Admin_RaiseFormatVersion_Handler,
+		},
+		{
+			MethodName: "KeepHistory",
+			Handler:    _Admin_KeepHistory_Handler,
 		},
 		{
 			MethodName: "RelayCall",

@@ -135,7 +135,7 @@ func (x ReplicaStatus_WriteRefusal) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaStatus_WriteRefusal.Descriptor instead.
 func (ReplicaStatus_WriteRefusal) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25, 0}
 }
 
 type NodeStatus_State int32
@@ -194,7 +194,7 @@ func (x NodeStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_State.Descriptor instead.
 func (NodeStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type ChangeMembershipRequest_Action int32
@@ -250,7 +250,7 @@ func (x ChangeMembershipRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeMembershipRequest_Action.Descriptor instead.
 func (ChangeMembershipRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29, 0}
 }
 
 // The steps of one stream are in this order.
@@ -305,7 +305,7 @@ func (x CutRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CutRequest_Step.Descriptor instead.
 func (CutRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40, 0}
 }
 
 type Empty struct {
@@ -695,8 +695,10 @@ type Topology struct {
 	// By shard ID, the nodes that had the entries for feeds and archives when a move began that keeps only a minority of them.
 	// Any value is safe, so it needs no format version: earlier releases keep it without a change.
 	RetainingNodes map[uint32]*Placement `protobuf:"bytes,13,rep,name=retaining_nodes,json=retainingNodes,proto3" json:"retaining_nodes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// By shard ID, the last conflict of each shard that has had one. Format version 6.
+	HistoryConflicts map[uint32]*HistoryConflict `protobuf:"bytes,72,rep,name=history_conflicts,json=historyConflicts,proto3" json:"history_conflicts,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Topology) Reset() {
@@ -834,6 +836,76 @@ func (x *Topology) GetRetainingNodes() map[uint32]*Placement {
 	return nil
 }
 
+func (x *Topology) GetHistoryConflicts() map[uint32]*HistoryConflict {
+	if x != nil {
+		return x.HistoryConflicts
+	}
+	return nil
+}
+
+// HistoryConflict stops a shard that trust-disks has given histories of which none continues the others.
+type HistoryConflict struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	HistoryNumbers []uint64               `protobuf:"fixed64,1,rep,packed,name=history_numbers,json=historyNumbers,proto3" json:"history_numbers,omitempty"`
+	// The operator's choice, or 0 before that.
+	KeptHistoryNumber uint64 `protobuf:"fixed64,2,opt,name=kept_history_number,json=keptHistoryNumber,proto3" json:"kept_history_number,omitempty"`
+	// The term in which the kept history continues. Its epoch is later than those of all history_numbers.
+	FirstTerm     uint64 `protobuf:"varint,3,opt,name=first_term,json=firstTerm,proto3" json:"first_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HistoryConflict) Reset() {
+	*x = HistoryConflict{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HistoryConflict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HistoryConflict) ProtoMessage() {}
+
+func (x *HistoryConflict) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HistoryConflict.ProtoReflect.Descriptor instead.
+func (*HistoryConflict) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *HistoryConflict) GetHistoryNumbers() []uint64 {
+	if x != nil {
+		return x.HistoryNumbers
+	}
+	return nil
+}
+
+func (x *HistoryConflict) GetKeptHistoryNumber() uint64 {
+	if x != nil {
+		return x.KeptHistoryNumber
+	}
+	return 0
+}
+
+func (x *HistoryConflict) GetFirstTerm() uint64 {
+	if x != nil {
+		return x.FirstTerm
+	}
+	return 0
+}
+
 type RevokedCertificate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The SHA-256 digest of the certificate's signed part.
@@ -846,7 +918,7 @@ type RevokedCertificate struct {
 
 func (x *RevokedCertificate) Reset() {
 	*x = RevokedCertificate{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[6]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -858,7 +930,7 @@ func (x *RevokedCertificate) String() string {
 func (*RevokedCertificate) ProtoMessage() {}
 
 func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[6]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -871,7 +943,7 @@ func (x *RevokedCertificate) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokedCertificate.ProtoReflect.Descriptor instead.
 func (*RevokedCertificate) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{6}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RevokedCertificate) GetFingerprint() []byte {
@@ -896,13 +968,16 @@ type ValidReplicas struct {
 	NextReplicaId uint64                 `protobuf:"varint,2,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
 	// The committed membership that the other fields come from.
 	MembershipVersion uint64 `protobuf:"varint,3,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Those of that membership, if it has earlier_history_numbers. Format version 6.
+	HistoryNumber         uint64   `protobuf:"fixed64,4,opt,name=history_number,json=historyNumber,proto3" json:"history_number,omitempty"`
+	EarlierHistoryNumbers []uint64 `protobuf:"fixed64,5,rep,packed,name=earlier_history_numbers,json=earlierHistoryNumbers,proto3" json:"earlier_history_numbers,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ValidReplicas) Reset() {
 	*x = ValidReplicas{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[7]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +989,7 @@ func (x *ValidReplicas) String() string {
 func (*ValidReplicas) ProtoMessage() {}
 
 func (x *ValidReplicas) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[7]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1002,7 @@ func (x *ValidReplicas) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ValidReplicas.ProtoReflect.Descriptor instead.
 func (*ValidReplicas) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{7}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ValidReplicas) GetReplicaIds() []uint64 {
@@ -951,6 +1026,20 @@ func (x *ValidReplicas) GetMembershipVersion() uint64 {
 	return 0
 }
 
+func (x *ValidReplicas) GetHistoryNumber() uint64 {
+	if x != nil {
+		return x.HistoryNumber
+	}
+	return 0
+}
+
+func (x *ValidReplicas) GetEarlierHistoryNumbers() []uint64 {
+	if x != nil {
+		return x.EarlierHistoryNumbers
+	}
+	return nil
+}
+
 // Restore holds what a repeated restore needs to install the same snapshots.
 type Restore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -968,7 +1057,7 @@ type Restore struct {
 
 func (x *Restore) Reset() {
 	*x = Restore{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -980,7 +1069,7 @@ func (x *Restore) String() string {
 func (*Restore) ProtoMessage() {}
 
 func (x *Restore) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[8]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -993,7 +1082,7 @@ func (x *Restore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restore.ProtoReflect.Descriptor instead.
 func (*Restore) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{8}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Restore) GetManifestDigest() []byte {
@@ -1039,7 +1128,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1140,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[9]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1153,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{9}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Member) GetReplicaId() uint64 {
@@ -1123,13 +1212,15 @@ type Membership struct {
 	// Identifies the shard's log, whose indexes recover, restore and TrustDisk reuse. Each of them sets a new number, and
 	// no change of the members does. It is 0 after init, and after those commands of an earlier release.
 	HistoryNumber uint64 `protobuf:"fixed64,71,opt,name=history_number,json=historyNumber,proto3" json:"history_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The last histories that this one continues. It is empty unless TrustDisk has begun this one. Format version 6.
+	EarlierHistoryNumbers []uint64 `protobuf:"fixed64,72,rep,packed,name=earlier_history_numbers,json=earlierHistoryNumbers,proto3" json:"earlier_history_numbers,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Membership) Reset() {
 	*x = Membership{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1232,7 @@ func (x *Membership) String() string {
 func (*Membership) ProtoMessage() {}
 
 func (x *Membership) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[10]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1245,7 @@ func (x *Membership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Membership.ProtoReflect.Descriptor instead.
 func (*Membership) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{10}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Membership) GetVersion() uint64 {
@@ -1220,6 +1311,13 @@ func (x *Membership) GetHistoryNumber() uint64 {
 	return 0
 }
 
+func (x *Membership) GetEarlierHistoryNumbers() []uint64 {
+	if x != nil {
+		return x.EarlierHistoryNumbers
+	}
+	return nil
+}
+
 // ExpiryDelay is how far a change of the voters and all later ones have advanced the time that their majority has reached.
 type ExpiryDelay struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1234,7 +1332,7 @@ type ExpiryDelay struct {
 
 func (x *ExpiryDelay) Reset() {
 	*x = ExpiryDelay{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1344,7 @@ func (x *ExpiryDelay) String() string {
 func (*ExpiryDelay) ProtoMessage() {}
 
 func (x *ExpiryDelay) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[11]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1357,7 @@ func (x *ExpiryDelay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpiryDelay.ProtoReflect.Descriptor instead.
 func (*ExpiryDelay) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{11}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ExpiryDelay) GetDelayMs() uint32 {
@@ -1294,7 +1392,7 @@ type VoterClock struct {
 
 func (x *VoterClock) Reset() {
 	*x = VoterClock{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1306,7 +1404,7 @@ func (x *VoterClock) String() string {
 func (*VoterClock) ProtoMessage() {}
 
 func (x *VoterClock) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[12]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1319,7 +1417,7 @@ func (x *VoterClock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterClock.ProtoReflect.Descriptor instead.
 func (*VoterClock) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{12}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *VoterClock) GetReplicaId() uint64 {
@@ -1349,7 +1447,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1361,7 +1459,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[13]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1374,7 +1472,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{13}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Absence) GetReplicaId() uint64 {
@@ -1410,7 +1508,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1520,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[14]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1533,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{14}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Sighting) GetReplicaId() uint64 {
@@ -1473,7 +1571,7 @@ type RecoveryOrigin struct {
 
 func (x *RecoveryOrigin) Reset() {
 	*x = RecoveryOrigin{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1583,7 @@ func (x *RecoveryOrigin) String() string {
 func (*RecoveryOrigin) ProtoMessage() {}
 
 func (x *RecoveryOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[15]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1596,7 @@ func (x *RecoveryOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryOrigin.ProtoReflect.Descriptor instead.
 func (*RecoveryOrigin) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{15}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecoveryOrigin) GetMembershipVersion() uint64 {
@@ -1581,7 +1679,7 @@ type AppliedState struct {
 
 func (x *AppliedState) Reset() {
 	*x = AppliedState{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1691,7 @@ func (x *AppliedState) String() string {
 func (*AppliedState) ProtoMessage() {}
 
 func (x *AppliedState) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[16]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1704,7 @@ func (x *AppliedState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppliedState.ProtoReflect.Descriptor instead.
 func (*AppliedState) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{16}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AppliedState) GetIndex() uint64 {
@@ -1801,7 +1899,7 @@ type ErasureKey struct {
 
 func (x *ErasureKey) Reset() {
 	*x = ErasureKey{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1911,7 @@ func (x *ErasureKey) String() string {
 func (*ErasureKey) ProtoMessage() {}
 
 func (x *ErasureKey) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[17]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1924,7 @@ func (x *ErasureKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureKey.ProtoReflect.Descriptor instead.
 func (*ErasureKey) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{17}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ErasureKey) GetPartitionKey() []byte {
@@ -1856,7 +1954,7 @@ type GraceBound struct {
 
 func (x *GraceBound) Reset() {
 	*x = GraceBound{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1868,7 +1966,7 @@ func (x *GraceBound) String() string {
 func (*GraceBound) ProtoMessage() {}
 
 func (x *GraceBound) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[18]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1881,7 +1979,7 @@ func (x *GraceBound) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GraceBound.ProtoReflect.Descriptor instead.
 func (*GraceBound) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{18}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GraceBound) GetGraceMs() uint64 {
@@ -1909,7 +2007,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1921,7 +2019,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[19]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1934,7 +2032,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{19}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *TermStart) GetIndex() uint64 {
@@ -1963,7 +2061,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2073,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[20]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2086,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{20}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Rewind) GetTimeMs() uint64 {
@@ -2018,7 +2116,7 @@ type ImportFence struct {
 
 func (x *ImportFence) Reset() {
 	*x = ImportFence{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2030,7 +2128,7 @@ func (x *ImportFence) String() string {
 func (*ImportFence) ProtoMessage() {}
 
 func (x *ImportFence) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2043,7 +2141,7 @@ func (x *ImportFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFence.ProtoReflect.Descriptor instead.
 func (*ImportFence) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ImportFence) GetVersion() uint64 {
@@ -2073,7 +2171,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2183,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2196,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Identity) GetClusterId() uint64 {
@@ -2143,7 +2241,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2155,7 +2253,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2168,7 +2266,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetStatusRequest) GetOmitReplicas() bool {
@@ -2261,7 +2359,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2273,7 +2371,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2286,7 +2384,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaStatus) GetShardId() uint32 {
@@ -2625,7 +2723,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2637,7 +2735,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2650,7 +2748,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *NodeStatus) GetState() NodeStatus_State {
@@ -2952,7 +3050,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2964,7 +3062,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2977,7 +3075,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Load) GetElapsedNs() uint64 {
@@ -3101,7 +3199,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3113,7 +3211,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3126,7 +3224,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *JoinRequest) GetTopology() *Topology {
@@ -3174,7 +3272,7 @@ type ChangeMembershipRequest struct {
 
 func (x *ChangeMembershipRequest) Reset() {
 	*x = ChangeMembershipRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3186,7 +3284,7 @@ func (x *ChangeMembershipRequest) String() string {
 func (*ChangeMembershipRequest) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3199,7 +3297,7 @@ func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembershipRequest.ProtoReflect.Descriptor instead.
 func (*ChangeMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ChangeMembershipRequest) GetShardId() uint32 {
@@ -3254,7 +3352,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3266,7 +3364,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3279,7 +3377,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TransferLeadershipRequest) GetShardId() uint32 {
@@ -3309,7 +3407,7 @@ type EraseReplicaRequest struct {
 
 func (x *EraseReplicaRequest) Reset() {
 	*x = EraseReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3321,7 +3419,7 @@ func (x *EraseReplicaRequest) String() string {
 func (*EraseReplicaRequest) ProtoMessage() {}
 
 func (x *EraseReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3334,7 +3432,7 @@ func (x *EraseReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseReplicaRequest.ProtoReflect.Descriptor instead.
 func (*EraseReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *EraseReplicaRequest) GetShardId() uint32 {
@@ -3369,7 +3467,7 @@ type EraseStoreRequest struct {
 
 func (x *EraseStoreRequest) Reset() {
 	*x = EraseStoreRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3381,7 +3479,7 @@ func (x *EraseStoreRequest) String() string {
 func (*EraseStoreRequest) ProtoMessage() {}
 
 func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3394,7 +3492,7 @@ func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseStoreRequest.ProtoReflect.Descriptor instead.
 func (*EraseStoreRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EraseStoreRequest) GetStoreId() uint64 {
@@ -3421,7 +3519,7 @@ type TrustDiskRequest struct {
 
 func (x *TrustDiskRequest) Reset() {
 	*x = TrustDiskRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3433,7 +3531,7 @@ func (x *TrustDiskRequest) String() string {
 func (*TrustDiskRequest) ProtoMessage() {}
 
 func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3446,7 +3544,7 @@ func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
 func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *TrustDiskRequest) GetStoreId() uint64 {
@@ -3473,7 +3571,7 @@ type BeginRecoveryRequest struct {
 
 func (x *BeginRecoveryRequest) Reset() {
 	*x = BeginRecoveryRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3485,7 +3583,7 @@ func (x *BeginRecoveryRequest) String() string {
 func (*BeginRecoveryRequest) ProtoMessage() {}
 
 func (x *BeginRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3498,7 +3596,7 @@ func (x *BeginRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*BeginRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BeginRecoveryRequest) GetStoreId() uint64 {
@@ -3528,7 +3626,7 @@ type RecoveryCondition struct {
 
 func (x *RecoveryCondition) Reset() {
 	*x = RecoveryCondition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3540,7 +3638,7 @@ func (x *RecoveryCondition) String() string {
 func (*RecoveryCondition) ProtoMessage() {}
 
 func (x *RecoveryCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3553,7 +3651,7 @@ func (x *RecoveryCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryCondition.ProtoReflect.Descriptor instead.
 func (*RecoveryCondition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RecoveryCondition) GetRecoveryId() uint64 {
@@ -3581,7 +3679,7 @@ type ReplicaPosition struct {
 
 func (x *ReplicaPosition) Reset() {
 	*x = ReplicaPosition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3593,7 +3691,7 @@ func (x *ReplicaPosition) String() string {
 func (*ReplicaPosition) ProtoMessage() {}
 
 func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3606,7 +3704,7 @@ func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaPosition.ProtoReflect.Descriptor instead.
 func (*ReplicaPosition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReplicaPosition) GetReplicaId() uint64 {
@@ -3640,7 +3738,7 @@ type SetRecoveryTopologyRequest struct {
 
 func (x *SetRecoveryTopologyRequest) Reset() {
 	*x = SetRecoveryTopologyRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3652,7 +3750,7 @@ func (x *SetRecoveryTopologyRequest) String() string {
 func (*SetRecoveryTopologyRequest) ProtoMessage() {}
 
 func (x *SetRecoveryTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3665,7 +3763,7 @@ func (x *SetRecoveryTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRecoveryTopologyRequest.ProtoReflect.Descriptor instead.
 func (*SetRecoveryTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SetRecoveryTopologyRequest) GetCondition() *RecoveryCondition {
@@ -3696,7 +3794,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3708,7 +3806,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3721,7 +3819,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ShardRequest) GetShardId() uint32 {
@@ -3760,7 +3858,7 @@ type RetainLogRequest struct {
 
 func (x *RetainLogRequest) Reset() {
 	*x = RetainLogRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3772,7 +3870,7 @@ func (x *RetainLogRequest) String() string {
 func (*RetainLogRequest) ProtoMessage() {}
 
 func (x *RetainLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3785,7 +3883,7 @@ func (x *RetainLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainLogRequest.ProtoReflect.Descriptor instead.
 func (*RetainLogRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RetainLogRequest) GetClusterId() uint64 {
@@ -3829,7 +3927,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3841,7 +3939,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3854,7 +3952,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *CutRequest) GetClusterId() uint64 {
@@ -3900,7 +3998,7 @@ type CutResponse struct {
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3912,7 +4010,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3925,7 +4023,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CutResponse) GetPositions() []*CutPosition {
@@ -3969,7 +4067,7 @@ type CutPosition struct {
 
 func (x *CutPosition) Reset() {
 	*x = CutPosition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3981,7 +4079,7 @@ func (x *CutPosition) String() string {
 func (*CutPosition) ProtoMessage() {}
 
 func (x *CutPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3994,7 +4092,7 @@ func (x *CutPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutPosition.ProtoReflect.Descriptor instead.
 func (*CutPosition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CutPosition) GetShardId() uint32 {
@@ -4045,7 +4143,7 @@ type SnapshotTarget struct {
 
 func (x *SnapshotTarget) Reset() {
 	*x = SnapshotTarget{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4057,7 +4155,7 @@ func (x *SnapshotTarget) String() string {
 func (*SnapshotTarget) ProtoMessage() {}
 
 func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4070,7 +4168,7 @@ func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTarget.ProtoReflect.Descriptor instead.
 func (*SnapshotTarget) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SnapshotTarget) GetClusterId() uint64 {
@@ -4139,7 +4237,7 @@ type InstallProgress struct {
 
 func (x *InstallProgress) Reset() {
 	*x = InstallProgress{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4151,7 +4249,7 @@ func (x *InstallProgress) String() string {
 func (*InstallProgress) ProtoMessage() {}
 
 func (x *InstallProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4164,7 +4262,7 @@ func (x *InstallProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallProgress.ProtoReflect.Descriptor instead.
 func (*InstallProgress) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *InstallProgress) GetIsPulling() bool {
@@ -4188,7 +4286,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4200,7 +4298,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4213,7 +4311,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ReplicaRequest) GetClusterId() uint64 {
@@ -4266,7 +4364,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4278,7 +4376,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4291,7 +4389,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{45}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Repair) GetLastKey() []byte {
@@ -4332,7 +4430,7 @@ type RepairPage struct {
 
 func (x *RepairPage) Reset() {
 	*x = RepairPage{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4344,7 +4442,7 @@ func (x *RepairPage) String() string {
 func (*RepairPage) ProtoMessage() {}
 
 func (x *RepairPage) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4357,7 +4455,7 @@ func (x *RepairPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage.ProtoReflect.Descriptor instead.
 func (*RepairPage) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{46}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RepairPage) GetState() *AppliedState {
@@ -4408,7 +4506,7 @@ type EntryBatch struct {
 
 func (x *EntryBatch) Reset() {
 	*x = EntryBatch{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4420,7 +4518,7 @@ func (x *EntryBatch) String() string {
 func (*EntryBatch) ProtoMessage() {}
 
 func (x *EntryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4433,7 +4531,7 @@ func (x *EntryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
 func (*EntryBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{47}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *EntryBatch) GetFirstIndex() uint64 {
@@ -4473,7 +4571,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4485,7 +4583,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4498,7 +4596,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{48}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SnapshotChunk) GetTarget() *SnapshotTarget {
@@ -4548,7 +4646,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4560,7 +4658,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4573,7 +4671,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{49}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetChecksumRequest) GetShardId() uint32 {
@@ -4608,7 +4706,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[50]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4620,7 +4718,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[50]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4633,7 +4731,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{50}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Checksum) GetIndex() uint64 {
@@ -4671,7 +4769,7 @@ type RepairPage_Entry struct {
 
 func (x *RepairPage_Entry) Reset() {
 	*x = RepairPage_Entry{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[57]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4683,7 +4781,7 @@ func (x *RepairPage_Entry) String() string {
 func (*RepairPage_Entry) ProtoMessage() {}
 
 func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[57]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4696,7 +4794,7 @@ func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage_Entry.ProtoReflect.Descriptor instead.
 func (*RepairPage_Entry) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{46, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{47, 0}
 }
 
 func (x *RepairPage_Entry) GetKey() []byte {
@@ -4733,7 +4831,7 @@ type RepairPage_Gap struct {
 
 func (x *RepairPage_Gap) Reset() {
 	*x = RepairPage_Gap{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[58]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4745,7 +4843,7 @@ func (x *RepairPage_Gap) String() string {
 func (*RepairPage_Gap) ProtoMessage() {}
 
 func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[58]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4758,7 +4856,7 @@ func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage_Gap.ProtoReflect.Descriptor instead.
 func (*RepairPage_Gap) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{46, 1}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{47, 1}
 }
 
 func (x *RepairPage_Gap) GetFirstKey() []byte {
@@ -4830,7 +4928,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\tPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12'\n" +
 	"\x0fis_concentrated\x18\x02 \x01(\bR\x0eisConcentrated\x12(\n" +
-	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xe6\x06\n" +
+	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xa9\b\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -4849,18 +4947,29 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x0evalid_replicas\x18\f \x03(\v2\x1d.onelog.node.v1.ValidReplicasR\rvalidReplicas\x12,\n" +
 	"\x12answered_store_ids\x18@ \x03(\x06R\x10answeredStoreIds\x12U\n" +
 	"\x14revoked_certificates\x18F \x03(\v2\".onelog.node.v1.RevokedCertificateR\x13revokedCertificates\x12U\n" +
-	"\x0fretaining_nodes\x18\r \x03(\v2,.onelog.node.v1.Topology.RetainingNodesEntryR\x0eretainingNodes\x1a\\\n" +
+	"\x0fretaining_nodes\x18\r \x03(\v2,.onelog.node.v1.Topology.RetainingNodesEntryR\x0eretainingNodes\x12[\n" +
+	"\x11history_conflicts\x18H \x03(\v2..onelog.node.v1.Topology.HistoryConflictsEntryR\x10historyConflicts\x1a\\\n" +
 	"\x13RetainingNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12/\n" +
-	"\x05value\x18\x02 \x01(\v2\x19.onelog.node.v1.PlacementR\x05value:\x028\x01J\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?J\x04\b?\x10@\"Z\n" +
+	"\x05value\x18\x02 \x01(\v2\x19.onelog.node.v1.PlacementR\x05value:\x028\x01\x1ad\n" +
+	"\x15HistoryConflictsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x125\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.onelog.node.v1.HistoryConflictR\x05value:\x028\x01J\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?J\x04\b?\x10@\"\x89\x01\n" +
+	"\x0fHistoryConflict\x12'\n" +
+	"\x0fhistory_numbers\x18\x01 \x03(\x06R\x0ehistoryNumbers\x12.\n" +
+	"\x13kept_history_number\x18\x02 \x01(\x06R\x11keptHistoryNumber\x12\x1d\n" +
+	"\n" +
+	"first_term\x18\x03 \x01(\x04R\tfirstTerm\"Z\n" +
 	"\x12RevokedCertificate\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\"\n" +
-	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\"\x87\x01\n" +
+	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\"\xe6\x01\n" +
 	"\rValidReplicas\x12\x1f\n" +
 	"\vreplica_ids\x18\x01 \x03(\x04R\n" +
 	"replicaIds\x12&\n" +
 	"\x0fnext_replica_id\x18\x02 \x01(\x04R\rnextReplicaId\x12-\n" +
-	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\"\x98\x01\n" +
+	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\x12%\n" +
+	"\x0ehistory_number\x18\x04 \x01(\x06R\rhistoryNumber\x126\n" +
+	"\x17earlier_history_numbers\x18\x05 \x03(\x06R\x15earlierHistoryNumbers\"\x98\x01\n" +
 	"\aRestore\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x1f\n" +
 	"\vversion_gap\x18\x02 \x01(\x04R\n" +
@@ -4874,7 +4983,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\bstore_id\x18\x03 \x01(\x06R\astoreId\x12\x18\n" +
 	"\alearner\x18\x04 \x01(\bR\alearner\x12:\n" +
 	"\n" +
-	"first_boot\x18\x05 \x01(\v2\x1b.onelog.node.v1.LogPositionR\tfirstBoot\"\x9c\x03\n" +
+	"first_boot\x18\x05 \x01(\v2\x1b.onelog.node.v1.LogPositionR\tfirstBoot\"\xd4\x03\n" +
 	"\n" +
 	"Membership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x120\n" +
@@ -4886,7 +4995,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\babsences\x18? \x03(\v2\x17.onelog.node.v1.AbsenceR\babsences\x126\n" +
 	"\x06origin\x18< \x01(\v2\x1e.onelog.node.v1.RecoveryOriginR\x06origin\x12@\n" +
 	"\rexpiry_delays\x18@ \x03(\v2\x1b.onelog.node.v1.ExpiryDelayR\fexpiryDelays\x12%\n" +
-	"\x0ehistory_number\x18G \x01(\x06R\rhistoryNumber\"\x87\x01\n" +
+	"\x0ehistory_number\x18G \x01(\x06R\rhistoryNumber\x126\n" +
+	"\x17earlier_history_numbers\x18H \x03(\x06R\x15earlierHistoryNumbers\"\x87\x01\n" +
 	"\vExpiryDelay\x12\x19\n" +
 	"\bdelay_ms\x18\x01 \x01(\rR\adelayMs\x12\x1e\n" +
 	"\vend_time_ms\x18\x02 \x01(\x04R\tendTimeMs\x12=\n" +
@@ -5311,7 +5421,7 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(ReplicaStatus_WriteRefusal)(0),     // 1: onelog.node.v1.ReplicaStatus.WriteRefusal
@@ -5324,170 +5434,174 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*LogPosition)(nil),                 // 8: onelog.node.v1.LogPosition
 	(*Placement)(nil),                   // 9: onelog.node.v1.Placement
 	(*Topology)(nil),                    // 10: onelog.node.v1.Topology
-	(*RevokedCertificate)(nil),          // 11: onelog.node.v1.RevokedCertificate
-	(*ValidReplicas)(nil),               // 12: onelog.node.v1.ValidReplicas
-	(*Restore)(nil),                     // 13: onelog.node.v1.Restore
-	(*Member)(nil),                      // 14: onelog.node.v1.Member
-	(*Membership)(nil),                  // 15: onelog.node.v1.Membership
-	(*ExpiryDelay)(nil),                 // 16: onelog.node.v1.ExpiryDelay
-	(*VoterClock)(nil),                  // 17: onelog.node.v1.VoterClock
-	(*Absence)(nil),                     // 18: onelog.node.v1.Absence
-	(*Sighting)(nil),                    // 19: onelog.node.v1.Sighting
-	(*RecoveryOrigin)(nil),              // 20: onelog.node.v1.RecoveryOrigin
-	(*AppliedState)(nil),                // 21: onelog.node.v1.AppliedState
-	(*ErasureKey)(nil),                  // 22: onelog.node.v1.ErasureKey
-	(*GraceBound)(nil),                  // 23: onelog.node.v1.GraceBound
-	(*TermStart)(nil),                   // 24: onelog.node.v1.TermStart
-	(*Rewind)(nil),                      // 25: onelog.node.v1.Rewind
-	(*ImportFence)(nil),                 // 26: onelog.node.v1.ImportFence
-	(*Identity)(nil),                    // 27: onelog.node.v1.Identity
-	(*GetStatusRequest)(nil),            // 28: onelog.node.v1.GetStatusRequest
-	(*ReplicaStatus)(nil),               // 29: onelog.node.v1.ReplicaStatus
-	(*NodeStatus)(nil),                  // 30: onelog.node.v1.NodeStatus
-	(*Load)(nil),                        // 31: onelog.node.v1.Load
-	(*JoinRequest)(nil),                 // 32: onelog.node.v1.JoinRequest
-	(*ChangeMembershipRequest)(nil),     // 33: onelog.node.v1.ChangeMembershipRequest
-	(*TransferLeadershipRequest)(nil),   // 34: onelog.node.v1.TransferLeadershipRequest
-	(*EraseReplicaRequest)(nil),         // 35: onelog.node.v1.EraseReplicaRequest
-	(*EraseStoreRequest)(nil),           // 36: onelog.node.v1.EraseStoreRequest
-	(*TrustDiskRequest)(nil),            // 37: onelog.node.v1.TrustDiskRequest
-	(*BeginRecoveryRequest)(nil),        // 38: onelog.node.v1.BeginRecoveryRequest
-	(*RecoveryCondition)(nil),           // 39: onelog.node.v1.RecoveryCondition
-	(*ReplicaPosition)(nil),             // 40: onelog.node.v1.ReplicaPosition
-	(*SetRecoveryTopologyRequest)(nil),  // 41: onelog.node.v1.SetRecoveryTopologyRequest
-	(*ShardRequest)(nil),                // 42: onelog.node.v1.ShardRequest
-	(*RetainLogRequest)(nil),            // 43: onelog.node.v1.RetainLogRequest
-	(*CutRequest)(nil),                  // 44: onelog.node.v1.CutRequest
-	(*CutResponse)(nil),                 // 45: onelog.node.v1.CutResponse
-	(*CutPosition)(nil),                 // 46: onelog.node.v1.CutPosition
-	(*SnapshotTarget)(nil),              // 47: onelog.node.v1.SnapshotTarget
-	(*InstallProgress)(nil),             // 48: onelog.node.v1.InstallProgress
-	(*ReplicaRequest)(nil),              // 49: onelog.node.v1.ReplicaRequest
-	(*Repair)(nil),                      // 50: onelog.node.v1.Repair
-	(*RepairPage)(nil),                  // 51: onelog.node.v1.RepairPage
-	(*EntryBatch)(nil),                  // 52: onelog.node.v1.EntryBatch
-	(*SnapshotChunk)(nil),               // 53: onelog.node.v1.SnapshotChunk
-	(*GetChecksumRequest)(nil),          // 54: onelog.node.v1.GetChecksumRequest
-	(*Checksum)(nil),                    // 55: onelog.node.v1.Checksum
-	nil,                                 // 56: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
-	nil,                                 // 57: onelog.node.v1.Topology.RetainingNodesEntry
-	nil,                                 // 58: onelog.node.v1.NodeStatus.CountersEntry
-	nil,                                 // 59: onelog.node.v1.RecoveryCondition.ReplicasEntry
-	nil,                                 // 60: onelog.node.v1.RetainLogRequest.IndexesEntry
-	nil,                                 // 61: onelog.node.v1.CutResponse.LeaderNodeIdsEntry
-	(*RepairPage_Entry)(nil),            // 62: onelog.node.v1.RepairPage.Entry
-	(*RepairPage_Gap)(nil),              // 63: onelog.node.v1.RepairPage.Gap
-	(*Intent)(nil),                      // 64: onelog.node.v1.Intent
-	(*Decision)(nil),                    // 65: onelog.node.v1.Decision
-	(*Suspension)(nil),                  // 66: onelog.node.v1.Suspension
+	(*HistoryConflict)(nil),             // 11: onelog.node.v1.HistoryConflict
+	(*RevokedCertificate)(nil),          // 12: onelog.node.v1.RevokedCertificate
+	(*ValidReplicas)(nil),               // 13: onelog.node.v1.ValidReplicas
+	(*Restore)(nil),                     // 14: onelog.node.v1.Restore
+	(*Member)(nil),                      // 15: onelog.node.v1.Member
+	(*Membership)(nil),                  // 16: onelog.node.v1.Membership
+	(*ExpiryDelay)(nil),                 // 17: onelog.node.v1.ExpiryDelay
+	(*VoterClock)(nil),                  // 18: onelog.node.v1.VoterClock
+	(*Absence)(nil),                     // 19: onelog.node.v1.Absence
+	(*Sighting)(nil),                    // 20: onelog.node.v1.Sighting
+	(*RecoveryOrigin)(nil),              // 21: onelog.node.v1.RecoveryOrigin
+	(*AppliedState)(nil),                // 22: onelog.node.v1.AppliedState
+	(*ErasureKey)(nil),                  // 23: onelog.node.v1.ErasureKey
+	(*GraceBound)(nil),                  // 24: onelog.node.v1.GraceBound
+	(*TermStart)(nil),                   // 25: onelog.node.v1.TermStart
+	(*Rewind)(nil),                      // 26: onelog.node.v1.Rewind
+	(*ImportFence)(nil),                 // 27: onelog.node.v1.ImportFence
+	(*Identity)(nil),                    // 28: onelog.node.v1.Identity
+	(*GetStatusRequest)(nil),            // 29: onelog.node.v1.GetStatusRequest
+	(*ReplicaStatus)(nil),               // 30: onelog.node.v1.ReplicaStatus
+	(*NodeStatus)(nil),                  // 31: onelog.node.v1.NodeStatus
+	(*Load)(nil),                        // 32: onelog.node.v1.Load
+	(*JoinRequest)(nil),                 // 33: onelog.node.v1.JoinRequest
+	(*ChangeMembershipRequest)(nil),     // 34: onelog.node.v1.ChangeMembershipRequest
+	(*TransferLeadershipRequest)(nil),   // 35: onelog.node.v1.TransferLeadershipRequest
+	(*EraseReplicaRequest)(nil),         // 36: onelog.node.v1.EraseReplicaRequest
+	(*EraseStoreRequest)(nil),           // 37: onelog.node.v1.EraseStoreRequest
+	(*TrustDiskRequest)(nil),            // 38: onelog.node.v1.TrustDiskRequest
+	(*BeginRecoveryRequest)(nil),        // 39: onelog.node.v1.BeginRecoveryRequest
+	(*RecoveryCondition)(nil),           // 40: onelog.node.v1.RecoveryCondition
+	(*ReplicaPosition)(nil),             // 41: onelog.node.v1.ReplicaPosition
+	(*SetRecoveryTopologyRequest)(nil),  // 42: onelog.node.v1.SetRecoveryTopologyRequest
+	(*ShardRequest)(nil),                // 43: onelog.node.v1.ShardRequest
+	(*RetainLogRequest)(nil),            // 44: onelog.node.v1.RetainLogRequest
+	(*CutRequest)(nil),                  // 45: onelog.node.v1.CutRequest
+	(*CutResponse)(nil),                 // 46: onelog.node.v1.CutResponse
+	(*CutPosition)(nil),                 // 47: onelog.node.v1.CutPosition
+	(*SnapshotTarget)(nil),              // 48: onelog.node.v1.SnapshotTarget
+	(*InstallProgress)(nil),             // 49: onelog.node.v1.InstallProgress
+	(*ReplicaRequest)(nil),              // 50: onelog.node.v1.ReplicaRequest
+	(*Repair)(nil),                      // 51: onelog.node.v1.Repair
+	(*RepairPage)(nil),                  // 52: onelog.node.v1.RepairPage
+	(*EntryBatch)(nil),                  // 53: onelog.node.v1.EntryBatch
+	(*SnapshotChunk)(nil),               // 54: onelog.node.v1.SnapshotChunk
+	(*GetChecksumRequest)(nil),          // 55: onelog.node.v1.GetChecksumRequest
+	(*Checksum)(nil),                    // 56: onelog.node.v1.Checksum
+	nil,                                 // 57: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	nil,                                 // 58: onelog.node.v1.Topology.RetainingNodesEntry
+	nil,                                 // 59: onelog.node.v1.Topology.HistoryConflictsEntry
+	nil,                                 // 60: onelog.node.v1.NodeStatus.CountersEntry
+	nil,                                 // 61: onelog.node.v1.RecoveryCondition.ReplicasEntry
+	nil,                                 // 62: onelog.node.v1.RetainLogRequest.IndexesEntry
+	nil,                                 // 63: onelog.node.v1.CutResponse.LeaderNodeIdsEntry
+	(*RepairPage_Entry)(nil),            // 64: onelog.node.v1.RepairPage.Entry
+	(*RepairPage_Gap)(nil),              // 65: onelog.node.v1.RepairPage.Gap
+	(*Intent)(nil),                      // 66: onelog.node.v1.Intent
+	(*Decision)(nil),                    // 67: onelog.node.v1.Decision
+	(*Suspension)(nil),                  // 68: onelog.node.v1.Suspension
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
-	56, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	57, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
 	7,  // 2: onelog.node.v1.NodeDescriptor.adoption_token:type_name -> onelog.node.v1.AdoptionToken
 	6,  // 3: onelog.node.v1.Topology.nodes:type_name -> onelog.node.v1.NodeDescriptor
 	9,  // 4: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
-	13, // 5: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
-	12, // 6: onelog.node.v1.Topology.valid_replicas:type_name -> onelog.node.v1.ValidReplicas
-	11, // 7: onelog.node.v1.Topology.revoked_certificates:type_name -> onelog.node.v1.RevokedCertificate
-	57, // 8: onelog.node.v1.Topology.retaining_nodes:type_name -> onelog.node.v1.Topology.RetainingNodesEntry
-	8,  // 9: onelog.node.v1.Member.first_boot:type_name -> onelog.node.v1.LogPosition
-	14, // 10: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
-	18, // 11: onelog.node.v1.Membership.absences:type_name -> onelog.node.v1.Absence
-	20, // 12: onelog.node.v1.Membership.origin:type_name -> onelog.node.v1.RecoveryOrigin
-	16, // 13: onelog.node.v1.Membership.expiry_delays:type_name -> onelog.node.v1.ExpiryDelay
-	17, // 14: onelog.node.v1.ExpiryDelay.voter_clocks:type_name -> onelog.node.v1.VoterClock
-	19, // 15: onelog.node.v1.Absence.sightings:type_name -> onelog.node.v1.Sighting
-	15, // 16: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
-	26, // 17: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
-	25, // 18: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
-	25, // 19: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
-	23, // 20: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
-	24, // 21: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
-	64, // 22: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
-	65, // 23: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
-	66, // 24: onelog.node.v1.AppliedState.suspension:type_name -> onelog.node.v1.Suspension
-	22, // 25: onelog.node.v1.AppliedState.erasure_keys:type_name -> onelog.node.v1.ErasureKey
-	15, // 26: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
-	1,  // 27: onelog.node.v1.ReplicaStatus.write_refusal:type_name -> onelog.node.v1.ReplicaStatus.WriteRefusal
-	2,  // 28: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
-	6,  // 29: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
-	29, // 30: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	58, // 31: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
-	31, // 32: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
-	8,  // 33: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
-	10, // 34: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
-	3,  // 35: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
-	8,  // 36: onelog.node.v1.ChangeMembershipRequest.first_boot:type_name -> onelog.node.v1.LogPosition
-	15, // 37: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	59, // 38: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
-	39, // 39: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	10, // 40: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
-	39, // 41: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	60, // 42: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
-	4,  // 43: onelog.node.v1.CutRequest.step:type_name -> onelog.node.v1.CutRequest.Step
-	46, // 44: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
-	61, // 45: onelog.node.v1.CutResponse.leader_node_ids:type_name -> onelog.node.v1.CutResponse.LeaderNodeIdsEntry
-	14, // 46: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
-	39, // 47: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
-	50, // 48: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
-	21, // 49: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
-	62, // 50: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
-	63, // 51: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
-	47, // 52: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	21, // 53: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	8,  // 54: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
-	9,  // 55: onelog.node.v1.Topology.RetainingNodesEntry.value:type_name -> onelog.node.v1.Placement
-	40, // 56: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
-	28, // 57: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	32, // 58: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	32, // 59: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	10, // 60: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	5,  // 61: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	33, // 62: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	34, // 63: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	35, // 64: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	36, // 65: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	37, // 66: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	38, // 67: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
-	41, // 68: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	53, // 69: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	49, // 70: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	49, // 71: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
-	49, // 72: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	43, // 73: onelog.node.v1.Node.RetainLog:input_type -> onelog.node.v1.RetainLogRequest
-	42, // 74: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	44, // 75: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
-	42, // 76: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	54, // 77: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	5,  // 78: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
-	30, // 79: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	5,  // 80: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	5,  // 81: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	5,  // 82: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	10, // 83: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	15, // 84: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	5,  // 85: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	5,  // 86: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	5,  // 87: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	5,  // 88: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	5,  // 89: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	5,  // 90: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	48, // 91: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	53, // 92: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	51, // 93: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
-	52, // 94: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	5,  // 95: onelog.node.v1.Node.RetainLog:output_type -> onelog.node.v1.Empty
-	53, // 96: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	45, // 97: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
-	55, // 98: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	55, // 99: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	5,  // 100: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	79, // [79:101] is the sub-list for method output_type
-	57, // [57:79] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	14, // 5: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
+	13, // 6: onelog.node.v1.Topology.valid_replicas:type_name -> onelog.node.v1.ValidReplicas
+	12, // 7: onelog.node.v1.Topology.revoked_certificates:type_name -> onelog.node.v1.RevokedCertificate
+	58, // 8: onelog.node.v1.Topology.retaining_nodes:type_name -> onelog.node.v1.Topology.RetainingNodesEntry
+	59, // 9: onelog.node.v1.Topology.history_conflicts:type_name -> onelog.node.v1.Topology.HistoryConflictsEntry
+	8,  // 10: onelog.node.v1.Member.first_boot:type_name -> onelog.node.v1.LogPosition
+	15, // 11: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
+	19, // 12: onelog.node.v1.Membership.absences:type_name -> onelog.node.v1.Absence
+	21, // 13: onelog.node.v1.Membership.origin:type_name -> onelog.node.v1.RecoveryOrigin
+	17, // 14: onelog.node.v1.Membership.expiry_delays:type_name -> onelog.node.v1.ExpiryDelay
+	18, // 15: onelog.node.v1.ExpiryDelay.voter_clocks:type_name -> onelog.node.v1.VoterClock
+	20, // 16: onelog.node.v1.Absence.sightings:type_name -> onelog.node.v1.Sighting
+	16, // 17: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
+	27, // 18: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
+	26, // 19: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
+	26, // 20: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
+	24, // 21: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
+	25, // 22: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
+	66, // 23: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
+	67, // 24: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
+	68, // 25: onelog.node.v1.AppliedState.suspension:type_name -> onelog.node.v1.Suspension
+	23, // 26: onelog.node.v1.AppliedState.erasure_keys:type_name -> onelog.node.v1.ErasureKey
+	16, // 27: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
+	1,  // 28: onelog.node.v1.ReplicaStatus.write_refusal:type_name -> onelog.node.v1.ReplicaStatus.WriteRefusal
+	2,  // 29: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
+	6,  // 30: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
+	30, // 31: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
+	60, // 32: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	32, // 33: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
+	8,  // 34: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
+	10, // 35: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
+	3,  // 36: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
+	8,  // 37: onelog.node.v1.ChangeMembershipRequest.first_boot:type_name -> onelog.node.v1.LogPosition
+	16, // 38: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
+	61, // 39: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	40, // 40: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	10, // 41: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
+	40, // 42: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	62, // 43: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
+	4,  // 44: onelog.node.v1.CutRequest.step:type_name -> onelog.node.v1.CutRequest.Step
+	47, // 45: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
+	63, // 46: onelog.node.v1.CutResponse.leader_node_ids:type_name -> onelog.node.v1.CutResponse.LeaderNodeIdsEntry
+	15, // 47: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	40, // 48: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
+	51, // 49: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
+	22, // 50: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
+	64, // 51: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
+	65, // 52: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
+	48, // 53: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	22, // 54: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	8,  // 55: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
+	9,  // 56: onelog.node.v1.Topology.RetainingNodesEntry.value:type_name -> onelog.node.v1.Placement
+	11, // 57: onelog.node.v1.Topology.HistoryConflictsEntry.value:type_name -> onelog.node.v1.HistoryConflict
+	41, // 58: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	29, // 59: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	33, // 60: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	33, // 61: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	10, // 62: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	5,  // 63: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	34, // 64: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	35, // 65: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	36, // 66: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	37, // 67: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	38, // 68: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	39, // 69: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	42, // 70: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	54, // 71: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	50, // 72: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	50, // 73: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
+	50, // 74: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	44, // 75: onelog.node.v1.Node.RetainLog:input_type -> onelog.node.v1.RetainLogRequest
+	43, // 76: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	45, // 77: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
+	43, // 78: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	55, // 79: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	5,  // 80: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	31, // 81: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	5,  // 82: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	5,  // 83: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	5,  // 84: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	10, // 85: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	16, // 86: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	5,  // 87: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	5,  // 88: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	5,  // 89: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	5,  // 90: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	5,  // 91: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	5,  // 92: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	49, // 93: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	54, // 94: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	52, // 95: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
+	53, // 96: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	5,  // 97: onelog.node.v1.Node.RetainLog:output_type -> onelog.node.v1.Empty
+	54, // 98: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	46, // 99: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
+	56, // 100: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	56, // 101: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	5,  // 102: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	81, // [81:103] is the sub-list for method output_type
+	59, // [59:81] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -5502,7 +5616,7 @@ func file_onelog_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   59,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,7 +22,15 @@ func (x *Topology) FindValidReplicas(shardID uint32) *ValidReplicas {
 
 // Precedes reports whether x, which may be nil, comes from an earlier membership.
 func (x *ValidReplicas) Precedes(membership *Membership) bool {
-	return membership.IsLaterThan(&Membership{NextReplicaId: x.GetNextReplicaId(), Version: x.GetMembershipVersion()})
+	return membership.IsLaterThan(x.ToMembership())
+}
+
+// ToMembership returns the membership that x, which may be nil, comes from, without its members.
+func (x *ValidReplicas) ToMembership() *Membership {
+	return &Membership{
+		NextReplicaId: x.GetNextReplicaId(), Version: x.GetMembershipVersion(),
+		HistoryNumber: x.GetHistoryNumber(), EarlierHistoryNumbers: x.GetEarlierHistoryNumbers(),
+	}
 }
 
 // IsRevoked reports whether a replica must not take part in Raft, because its shard has removed it. membership is an applied one, or nil.
@@ -32,7 +40,9 @@ func (x *Topology) IsRevoked(shardID uint32, replicaID uint64, membership *Membe
 	if replicaID >= valid.GetNextReplicaId() || slices.Contains(valid.ReplicaIds, replicaID) {
 		return false
 	}
-	return !valid.Precedes(membership) ||
+	conflict := x.HistoryConflicts[shardID]
+	isKept := conflict.Abandons(valid.HistoryNumber) && conflict.Keeps(membership)
+	return !valid.Precedes(membership) && !isKept ||
 		!slices.ContainsFunc(membership.Members, func(member *Member) bool { return member.ReplicaId == replicaID && !member.IsPlaceholder() })
 }
 
