@@ -45,7 +45,9 @@ The denial now needs a leader. One of `992f56b7` ignores the field and applies t
 
 **The previous `import` raised no versions** with a certificate for some prefixes, because it ignores the denial of its counter. A shard now raises its counter at the first write with an import's position
 (`TestImportPosition_RaisesTheVersionsToTheTime`). From a pipe without `--checkpoint`, that command sends no position. Its puts then differ from others only by `is_bulk`, which any client may set, and
-which would give those clients versions of 8 bytes. That remains as `TestExpectedFailure_ImportWithoutPositionsRaisesTheVersionsToTheTime`.
+which would give those clients versions of 8 bytes. That cost is now accepted for a request with `is_bulk` and one put, which raises the counter whenever it is behind the time
+(`TestImportWithoutPositions_RaisesTheVersionsToTheTime`). It logs at most one more effect per entry. A raise only at the first such put would miss the second import into a cluster.
+The preload of `bench` adds a get to its put, so that its versions stay short.
 
 ## Tests
 

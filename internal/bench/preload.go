@@ -59,6 +59,10 @@ func (l *Load) newAccountWrite(index int) batchItem {
 	for record := range l.RecordCount {
 		addPut(l.dataset.appendRecordKey(newKeyBuffer(), rank, record), fillValue(nil, l.dataset.getRecordStamp(rank, record), l.RecordSize))
 	}
+	if l.RecordCount == 0 {
+		// A lone bulk put counts as a line of an import, and would lengthen the shard's versions to 8 bytes.
+		operations = append(operations, &onelogv1.Operation{Type: onelogv1.OperationType_OPERATION_TYPE_GET, Key: operations[0].Key})
+	}
 	return batchItem{&onelogv1.Request{Operations: operations, IsBulk: true}, func(results []*onelogv1.Result) {
 		l.model.accounts[rank] = account{credited: InitialBalance, version: results[0].Version}
 	}}

@@ -216,7 +216,8 @@ func (e *Evaluator) executeRequest(task *Task, scratch *Scratch) *onelogv1.Respo
 		return e.executeResume()
 	case first.Type == request.EndWaitingParts:
 		return e.endWaitingParts()
-	case task.Request.ImportPosition != nil && scratch.records[task.findLookup(lookupImportProgress)].Version == 0:
+	case task.Request.ImportPosition != nil && scratch.records[task.findLookup(lookupImportProgress)].Version == 0,
+		e.mayBeImportWithoutPosition(task.Request):
 		// The command of release 992f56b7 raises no counter with a certificate for some prefixes.
 		e.raiseCounter(e.importFence.GetImportId(), request.MinVersionCounter)
 	}

@@ -72,9 +72,17 @@ func TestImportPosition_ExpiresAfterTheEndAndItsDelayedAttempts(t *testing.T) {
 	requireError(t, shard.executeRequest(delayed), request.Unknown, onelogv1.ErrorCode_ERROR_CODE_SESSION_EXPIRED)
 }
 
-// The import of release 992f56b7 sends such puts for a pipe without a checkpoint. See docs/reference/known-issues.md.
-func TestExpectedFailure_ImportWithoutPositionsRaisesTheVersionsToTheTime(t *testing.T) {
-	message := buildPut("key", nil, 0)
-	message.IsBulk = true
-	require.EqualValues(t, 1, newTimedShard(t).executeRequest(message).Results[0].Version)
+// The import of release 992f56b7 sends such puts for a pipe without a checkpoint.
+func TestImportWithoutPositions_RaisesTheVersionsToTheTime(t *testing.T) {
+	shard := newTimedShard(t)
+	require.EqualValues(t, 1, shard.executeRequest(buildPut("other", nil, 0)).Results[0].Version)
+	for range 2 {
+		message := buildPut("key", nil, 0)
+		message.IsBulk = true
+		version := shard.executeRequest(message).Results[0].Version
+		require.Greater(t, version, shard.now*microsecondsPerMillisecond)
+		shard.applyAll()
+		require.Equal(t, version, shard.state.lastVersion)
+		shard.now += yearMs
+	}
 }

@@ -73,6 +73,13 @@ func (e *Evaluator) raiseCounter(importID, counter uint64) {
 	e.setFence(fence)
 }
 
+// mayBeImportWithoutPosition reports whether message needs raiseCounter. Nothing marks the first line of such an import, so the counter follows the time.
+func (e *Evaluator) mayBeImportWithoutPosition(message *onelogv1.Request) bool {
+	operation := message.Operations[0]
+	return message.IsBulk && message.ImportPosition == nil && len(message.Operations) == 1 && e.lastVersion < e.time.Deadline*microsecondsPerMillisecond &&
+		(operation.Type == request.Put || operation.Type == request.PutWithOnExpiry)
+}
+
 // hasEqualContent reports whether two records differ at most in their versions and their imports.
 func hasEqualContent(a, b keyspace.Record) bool {
 	first, second := decodeExtension(a), decodeExtension(b)
