@@ -32,7 +32,15 @@ On real processes it ended 0 of 60 records, also refused after a restart of all 
 | Take the old release's confirmation at any lead, since the step is now refused | That fixes the longer TTLs below. But in a misled cluster the upgraded nodes would then start TTLs too early as well, so no wait would end them |
 | Compare the stored time with its file's modification time | It would cover an upgrade of all nodes at once. But every copy of a data directory changes that time |
 
-**What remains.** If all nodes are upgraded at once, none has seen the old release. `test/repro/previous_leader_ends_ttl_early.py` now shows that case.
+## An upgrade of all nodes at once
+
+No upgraded node had then seen the old release, and `accept-clock` again ended the records. The refusal needed evidence of the error, where it should need evidence against it.
+The old release stores its time without the flag, so a missing flag now counts as set. A confirmation clears it, which right clocks give at the start.
+The nodes also refuse the step themselves, because the command of `992f56b7` has no check.
+
+**Cost.** The command also needs `--end-early-ttls` after an upgrade that includes an honest stop of over 15 minutes, which leaves the same files. `dev` passes it.
+
+**Test.** `TestStoredTime_OfThePreviousReleaseRefusesAStepForward` replaces the script, in which 0 of 60 records now end.
 
 ## What no release can fix
 

@@ -1,8 +1,10 @@
 package clock
 
 import (
+	"fmt"
 	"maps"
 	"slices"
+	"time"
 )
 
 // Report has the clocks in another node's status, as offsets from this node's monotonic time. Delay only lowers them.
@@ -41,7 +43,16 @@ func (c *Cluster) RecordReport(nodeID uint32, report Report) {
 	}
 }
 
-// HasEarlyTTLs reports whether the previous release has started TTLs at a cluster time that AcceptWallClock may advance by a long outage.
+// CheckEarlyTTLs fails if a node's step to its wall clock, which is leadMs ahead of cluster time, can end TTLs of the previous release early.
+func CheckEarlyTTLs(nodeID uint32, hasEarlyTTLs bool, leadMs int64) error {
+	if !hasEarlyTTLs || leadMs <= MaxDeviationMs {
+		return nil
+	}
+	return fmt.Errorf("release 992f56b7 may have started TTLs %s before the wall clock of node %d, so they would end early: wait for your longest TTL after the upgrade, "+
+		"and run this release's command with --end-early-ttls", (time.Duration(leadMs) * time.Millisecond).Round(time.Second), nodeID)
+}
+
+// HasEarlyTTLs reports whether the previous release may have started TTLs at a cluster time that AcceptWallClock may advance by a long outage.
 func (c *Cluster) HasEarlyTTLs() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -73,6 +84,7 @@ func (c *Cluster) SetNodeIDs(nodeIDs []uint32) {
 //   - One of the previous release counts only if the wall clocks are less than MaxBelievedOutage ahead. That release errs only
 //     after a start that has not believed them, and its reports do not tell that state from a step of the wall clocks.
 //   - Otherwise it sets hasEarlyTTLs, which the nodes store and report to each other until a confirmation. So that outlasts the upgrade.
+//     A time that the previous release has stored sets it too, because that release stores no confirmation.
 type confirmation struct {
 	// offset is the last cluster time, or nil before the first.
 	offset *int64

@@ -64,7 +64,7 @@ func (c *Client) stepClusterTime(ctx context.Context, options AcceptOptions) err
 	defer cancel()
 	return RunAll(len(running), func(index int) error {
 		node := running[index]
-		_, err := c.GetNode(node.ClientAddress).AcceptWallClock(ctx, &nodev1.Empty{})
+		_, err := c.GetNode(node.ClientAddress).AcceptWallClock(ctx, &nodev1.AcceptWallClockRequest{EndsEarlyTtls: options.EndsEarlyTTLs})
 		if err == nil {
 			err = clock.WaitUntil(ctx, confirmationInterval, func() error { return c.checkClusterTime(ctx, node.ClientAddress) })
 		}
@@ -106,10 +106,9 @@ func checkPreviousRelease(survey *Survey, nodes []*nodev1.NodeDescriptor) error 
 // only the operator knows when those of that release have ended.
 func checkEarlyTTLs(survey *Survey, nodes []*nodev1.NodeDescriptor) error {
 	for _, node := range nodes {
-		if status := survey.Statuses[node.Id]; status.HasEarlyTtls && status.GetWallClockAheadMs() > clock.MaxDeviationMs {
-			return fmt.Errorf("nothing was changed: release 992f56b7 has started TTLs %s before the wall clock of node %d, so they would end early: "+
-				"wait for your longest TTL after the upgrade, and repeat the command with --end-early-ttls",
-				(time.Duration(status.GetWallClockAheadMs()) * time.Millisecond).Round(time.Second), node.Id)
+		status := survey.Statuses[node.Id]
+		if err := clock.CheckEarlyTTLs(node.Id, status.HasEarlyTtls, status.GetWallClockAheadMs()); err != nil {
+			return fmt.Errorf("nothing was changed: %w", err)
 		}
 	}
 	return nil

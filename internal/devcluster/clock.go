@@ -18,7 +18,8 @@ func (c *Cluster) AcceptWallClock(ctx context.Context) error {
 		admin, err := cluster.ConnectExpecting(ctx, c.dialer.Dial, c.GetEndpoints(), status.ClusterId)
 		if err == nil {
 			defer admin.Close()
-			_, err = admin.AcceptWallClocks(ctx)
+			// Only a node that outlasts the others misleads release 992f56b7, and these nodes stop together.
+			_, err = admin.AcceptWallClocksWith(ctx, cluster.AcceptOptions{EndsEarlyTTLs: true})
 		}
 		if err != nil {
 			return fmt.Errorf("accept the wall clock: %w", err)

@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/storage/marker"
 	"github.com/dorellpay/onelog/internal/transport"
@@ -211,8 +213,13 @@ func (n *Node) GetClusterTime() uint64 {
 	return wallTime
 }
 
-func (v *service) AcceptWallClock(ctx context.Context, _ *nodev1.Empty) (*nodev1.Empty, error) {
+func (v *service) AcceptWallClock(ctx context.Context, request *nodev1.AcceptWallClockRequest) (*nodev1.Empty, error) {
 	return runOnStore(ctx, v.node, func(_ context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
+		status := &nodev1.NodeStatus{}
+		s.addClockStatus(status)
+		if err := clock.CheckEarlyTTLs(s.identity.NodeId, status.HasEarlyTtls, status.GetWallClockAheadMs()); err != nil && !request.EndsEarlyTtls {
+			return nil, fmt.Errorf("%w: %w", consensus.ErrRefused, err)
+		}
 		s.logger.Info("accepting the wall clock as cluster time", "wall_clock_ms", s.config.Clock.GetUnixMilli(), "cluster_time_ms", v.node.GetClusterTime())
 		s.transport.GetClusterClock().AcceptWallClock(s.transport.GetWallOffset())
 		return &nodev1.Empty{}, nil

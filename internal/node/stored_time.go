@@ -23,7 +23,8 @@ type storedTimePayload struct {
 	StoreID    uint64
 	Generation uint64
 	UnixMilli  int64
-	// HasEarlyTTLs is missing from the file of an earlier release, which ignores it.
+	// HasEarlyTTLs is missing from the file of an earlier release, which ignores it. It then counts as set,
+	// because no upgraded node may have seen whether that release had a confirmation.
 	HasEarlyTTLs bool
 }
 
@@ -36,7 +37,7 @@ func (s *store) loadStoredTime() (*clock.StoredTime, error) {
 		return nil, err
 	}
 	var payload storedTimePayload
-	if _, err := binary.Decode(append(encoded, 0), binary.LittleEndian, &payload); err != nil {
+	if _, err := binary.Decode(append(encoded, 1), binary.LittleEndian, &payload); err != nil {
 		return nil, fmt.Errorf("decode %s: %w", datadir.StoredTimeName, err)
 	}
 	if payload.StoreID != s.identity.StoreId {

@@ -17,7 +17,7 @@ import (
 func (s *simulation) setSteadyClocks(offset time.Duration, machines ...*simNode) {
 	setClocks(offset, machines...)
 	for _, machine := range machines {
-		_, err := machine.getService().AcceptWallClock(s.ctx, &nodev1.Empty{})
+		_, err := machine.getService().AcceptWallClock(s.ctx, &nodev1.AcceptWallClockRequest{})
 		require.NoError(s.t, err)
 	}
 }

@@ -16,7 +16,7 @@ func (s *simulation) spreadClocks() {
 	setClocks(6*time.Second, s.nodes[3:]...)
 	// The steps stand in for a drift. accept-clock would refuse these wall clocks.
 	for _, machine := range s.nodes {
-		_, err := machine.getService().AcceptWallClock(s.ctx, &nodev1.Empty{})
+		_, err := machine.getService().AcceptWallClock(s.ctx, &nodev1.AcceptWallClockRequest{})
 		require.NoError(s.t, err)
 	}
 }

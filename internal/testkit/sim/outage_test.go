@@ -60,7 +60,7 @@ func (s *simulation) runOutage(o outage) {
 	// A simulation is shorter than the outage, so the survivors' steady clocks step over it.
 	time.Sleep(2 * time.Second)
 	for _, machine := range isolated {
-		_, err := machine.getService().AcceptWallClock(s.ctx, &nodev1.Empty{})
+		_, err := machine.getService().AcceptWallClock(s.ctx, &nodev1.AcceptWallClockRequest{})
 		require.NoError(s.t, err)
 	}
 	time.Sleep(2 * time.Second)

@@ -27,7 +27,7 @@ func TestStaleHostName_IsResolvedAgainByEveryCaller(t *testing.T) {
 		connections := cluster.NewConnections(dial)
 		defer connections.Close()
 		acceptWallClock := func() error {
-			_, err := connections.GetNode(leader.getClientAddress()).AcceptWallClock(s.ctx, &nodev1.Empty{}, grpc.WaitForReady(true))
+			_, err := connections.GetNode(leader.getClientAddress()).AcceptWallClock(s.ctx, &nodev1.AcceptWallClockRequest{}, grpc.WaitForReady(true))
 			return err
 		}
 		key := s.getKey(testedShard, "key")

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"context"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,9 +11,11 @@ import (
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
 // runWithoutWorkload ends the workload and its short TTLs, because its model has no steps.
@@ -169,6 +172,40 @@ func TestStoredTime_IsKeptOnFullDisksWithFewWrites(t *testing.T) {
 		restoreDisks(s.nodes)
 		s.rebootAll(8 * time.Hour)
 		s.requireClusterTime(0, true)
+	})
+}
+
+// Release 992f56b7 may have started TTLs at that time, and no upgraded node has seen whether it did.
+func TestStoredTime_OfThePreviousReleaseRefusesAStepForward(t *testing.T) {
+	runWithoutWorkload(t, func(s *simulation) {
+		const path, previousPayloadSize = dataDirectory + "/cluster-time", 24
+		key := s.putToken(10 * time.Minute)
+		s.crashNodes(simdisk.PowerLoss, s.nodes...)
+		for _, machine := range s.nodes {
+			fs := machine.getDisk().Mount()
+			payload, err := disk.ReadInPlace(fs, path)
+			require.NoError(s.t, err)
+			require.NoError(s.t, disk.WriteInPlace(fs, path, payload[:previousPayloadSize]))
+		}
+		acceptWallClocks := func(options cluster.AcceptOptions) error {
+			return s.runAsOperator(s.ctx, recoveryTimeout, func(ctx context.Context, admin *cluster.Client) error {
+				_, err := admin.AcceptWallClocksWith(ctx, options)
+				return err
+			})
+		}
+		for range 2 {
+			s.rebootAll(time.Hour)
+			require.ErrorContains(s.t, acceptWallClocks(cluster.AcceptOptions{}), "--end-early-ttls")
+			// The command of that release has no check of its own.
+			for _, machine := range s.nodes {
+				_, err := machine.getService().AcceptWallClock(s.ctx, &nodev1.AcceptWallClockRequest{})
+				require.ErrorContains(s.t, err, "--end-early-ttls")
+			}
+			time.Sleep(10 * time.Second)
+			require.Equal(s.t, "token", s.readValue(key))
+		}
+		require.NoError(s.t, acceptWallClocks(cluster.AcceptOptions{EndsEarlyTTLs: true}))
+		s.requireClusterTime(time.Hour, false)
 	})
 }
 

@@ -4755,6 +4755,51 @@ func (x *Checksum) GetRecordCount() uint64 {
 	return 0
 }
 
+type AcceptWallClockRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without it, a node with NodeStatus.has_early_ttls refuses a step forward. The command of release 992f56b7 never sets it.
+	EndsEarlyTtls bool `protobuf:"varint,1,opt,name=ends_early_ttls,json=endsEarlyTtls,proto3" json:"ends_early_ttls,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcceptWallClockRequest) Reset() {
+	*x = AcceptWallClockRequest{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcceptWallClockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcceptWallClockRequest) ProtoMessage() {}
+
+func (x *AcceptWallClockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcceptWallClockRequest.ProtoReflect.Descriptor instead.
+func (*AcceptWallClockRequest) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *AcceptWallClockRequest) GetEndsEarlyTtls() bool {
+	if x != nil {
+		return x.EndsEarlyTtls
+	}
+	return false
+}
+
 // Entry is the newest readable version of a key.
 type RepairPage_Entry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -4769,7 +4814,7 @@ type RepairPage_Entry struct {
 
 func (x *RepairPage_Entry) Reset() {
 	*x = RepairPage_Entry{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[59]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4781,7 +4826,7 @@ func (x *RepairPage_Entry) String() string {
 func (*RepairPage_Entry) ProtoMessage() {}
 
 func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[59]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4831,7 +4876,7 @@ type RepairPage_Gap struct {
 
 func (x *RepairPage_Gap) Reset() {
 	*x = RepairPage_Gap{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[60]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4843,7 +4888,7 @@ func (x *RepairPage_Gap) String() string {
 func (*RepairPage_Gap) ProtoMessage() {}
 
 func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[60]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5382,7 +5427,9 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\bChecksum\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12!\n" +
-	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount2\xf6\f\n" +
+	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount\"@\n" +
+	"\x16AcceptWallClockRequest\x12&\n" +
+	"\x0fends_early_ttls\x18\x01 \x01(\bR\rendsEarlyTtls2\x87\r\n" +
 	"\x04Node\x12I\n" +
 	"\tGetStatus\x12 .onelog.node.v1.GetStatusRequest\x1a\x1a.onelog.node.v1.NodeStatus\x12A\n" +
 	"\vPrepareJoin\x12\x1b.onelog.node.v1.JoinRequest\x1a\x15.onelog.node.v1.Empty\x12:\n" +
@@ -5405,8 +5452,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\tReadShard\x12\x1c.onelog.node.v1.ShardRequest\x1a\x1d.onelog.node.v1.SnapshotChunk0\x01\x12F\n" +
 	"\aTakeCut\x12\x1a.onelog.node.v1.CutRequest\x1a\x1b.onelog.node.v1.CutResponse(\x010\x01\x12G\n" +
 	"\rStartChecksum\x12\x1c.onelog.node.v1.ShardRequest\x1a\x18.onelog.node.v1.Checksum\x12K\n" +
-	"\vGetChecksum\x12\".onelog.node.v1.GetChecksumRequest\x1a\x18.onelog.node.v1.Checksum\x12?\n" +
-	"\x0fAcceptWallClock\x12\x15.onelog.node.v1.Empty\x1a\x15.onelog.node.v1.EmptyB9Z7github.com/dorellpay/onelog/proto/onelog/node/v1;nodev1b\x06proto3"
+	"\vGetChecksum\x12\".onelog.node.v1.GetChecksumRequest\x1a\x18.onelog.node.v1.Checksum\x12P\n" +
+	"\x0fAcceptWallClock\x12&.onelog.node.v1.AcceptWallClockRequest\x1a\x15.onelog.node.v1.EmptyB9Z7github.com/dorellpay/onelog/proto/onelog/node/v1;nodev1b\x06proto3"
 
 var (
 	file_onelog_node_v1_node_proto_rawDescOnce sync.Once
@@ -5421,7 +5468,7 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(ReplicaStatus_WriteRefusal)(0),     // 1: onelog.node.v1.ReplicaStatus.WriteRefusal
@@ -5480,30 +5527,31 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*SnapshotChunk)(nil),               // 54: onelog.node.v1.SnapshotChunk
 	(*GetChecksumRequest)(nil),          // 55: onelog.node.v1.GetChecksumRequest
 	(*Checksum)(nil),                    // 56: onelog.node.v1.Checksum
-	nil,                                 // 57: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
-	nil,                                 // 58: onelog.node.v1.Topology.RetainingNodesEntry
-	nil,                                 // 59: onelog.node.v1.Topology.HistoryConflictsEntry
-	nil,                                 // 60: onelog.node.v1.NodeStatus.CountersEntry
-	nil,                                 // 61: onelog.node.v1.RecoveryCondition.ReplicasEntry
-	nil,                                 // 62: onelog.node.v1.RetainLogRequest.IndexesEntry
-	nil,                                 // 63: onelog.node.v1.CutResponse.LeaderNodeIdsEntry
-	(*RepairPage_Entry)(nil),            // 64: onelog.node.v1.RepairPage.Entry
-	(*RepairPage_Gap)(nil),              // 65: onelog.node.v1.RepairPage.Gap
-	(*Intent)(nil),                      // 66: onelog.node.v1.Intent
-	(*Decision)(nil),                    // 67: onelog.node.v1.Decision
-	(*Suspension)(nil),                  // 68: onelog.node.v1.Suspension
+	(*AcceptWallClockRequest)(nil),      // 57: onelog.node.v1.AcceptWallClockRequest
+	nil,                                 // 58: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	nil,                                 // 59: onelog.node.v1.Topology.RetainingNodesEntry
+	nil,                                 // 60: onelog.node.v1.Topology.HistoryConflictsEntry
+	nil,                                 // 61: onelog.node.v1.NodeStatus.CountersEntry
+	nil,                                 // 62: onelog.node.v1.RecoveryCondition.ReplicasEntry
+	nil,                                 // 63: onelog.node.v1.RetainLogRequest.IndexesEntry
+	nil,                                 // 64: onelog.node.v1.CutResponse.LeaderNodeIdsEntry
+	(*RepairPage_Entry)(nil),            // 65: onelog.node.v1.RepairPage.Entry
+	(*RepairPage_Gap)(nil),              // 66: onelog.node.v1.RepairPage.Gap
+	(*Intent)(nil),                      // 67: onelog.node.v1.Intent
+	(*Decision)(nil),                    // 68: onelog.node.v1.Decision
+	(*Suspension)(nil),                  // 69: onelog.node.v1.Suspension
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
-	57, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	58, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
 	7,  // 2: onelog.node.v1.NodeDescriptor.adoption_token:type_name -> onelog.node.v1.AdoptionToken
 	6,  // 3: onelog.node.v1.Topology.nodes:type_name -> onelog.node.v1.NodeDescriptor
 	9,  // 4: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
 	14, // 5: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
 	13, // 6: onelog.node.v1.Topology.valid_replicas:type_name -> onelog.node.v1.ValidReplicas
 	12, // 7: onelog.node.v1.Topology.revoked_certificates:type_name -> onelog.node.v1.RevokedCertificate
-	58, // 8: onelog.node.v1.Topology.retaining_nodes:type_name -> onelog.node.v1.Topology.RetainingNodesEntry
-	59, // 9: onelog.node.v1.Topology.history_conflicts:type_name -> onelog.node.v1.Topology.HistoryConflictsEntry
+	59, // 8: onelog.node.v1.Topology.retaining_nodes:type_name -> onelog.node.v1.Topology.RetainingNodesEntry
+	60, // 9: onelog.node.v1.Topology.history_conflicts:type_name -> onelog.node.v1.Topology.HistoryConflictsEntry
 	8,  // 10: onelog.node.v1.Member.first_boot:type_name -> onelog.node.v1.LogPosition
 	15, // 11: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
 	19, // 12: onelog.node.v1.Membership.absences:type_name -> onelog.node.v1.Absence
@@ -5517,36 +5565,36 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	26, // 20: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
 	24, // 21: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
 	25, // 22: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
-	66, // 23: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
-	67, // 24: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
-	68, // 25: onelog.node.v1.AppliedState.suspension:type_name -> onelog.node.v1.Suspension
+	67, // 23: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
+	68, // 24: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
+	69, // 25: onelog.node.v1.AppliedState.suspension:type_name -> onelog.node.v1.Suspension
 	23, // 26: onelog.node.v1.AppliedState.erasure_keys:type_name -> onelog.node.v1.ErasureKey
 	16, // 27: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
 	1,  // 28: onelog.node.v1.ReplicaStatus.write_refusal:type_name -> onelog.node.v1.ReplicaStatus.WriteRefusal
 	2,  // 29: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
 	6,  // 30: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
 	30, // 31: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	60, // 32: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	61, // 32: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
 	32, // 33: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
 	8,  // 34: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
 	10, // 35: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
 	3,  // 36: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
 	8,  // 37: onelog.node.v1.ChangeMembershipRequest.first_boot:type_name -> onelog.node.v1.LogPosition
 	16, // 38: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	61, // 39: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	62, // 39: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
 	40, // 40: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
 	10, // 41: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
 	40, // 42: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	62, // 43: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
+	63, // 43: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
 	4,  // 44: onelog.node.v1.CutRequest.step:type_name -> onelog.node.v1.CutRequest.Step
 	47, // 45: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
-	63, // 46: onelog.node.v1.CutResponse.leader_node_ids:type_name -> onelog.node.v1.CutResponse.LeaderNodeIdsEntry
+	64, // 46: onelog.node.v1.CutResponse.leader_node_ids:type_name -> onelog.node.v1.CutResponse.LeaderNodeIdsEntry
 	15, // 47: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
 	40, // 48: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
 	51, // 49: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
 	22, // 50: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
-	64, // 51: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
-	65, // 52: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
+	65, // 51: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
+	66, // 52: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
 	48, // 53: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
 	22, // 54: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
 	8,  // 55: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
@@ -5574,7 +5622,7 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	45, // 77: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
 	43, // 78: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
 	55, // 79: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	5,  // 80: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.Empty
+	57, // 80: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.AcceptWallClockRequest
 	31, // 81: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
 	5,  // 82: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
 	5,  // 83: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
@@ -5616,7 +5664,7 @@ func file_onelog_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   61,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

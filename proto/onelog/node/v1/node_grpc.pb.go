@@ -101,7 +101,7 @@ type NodeClient interface {
 	GetChecksum(ctx context.Context, in *GetChecksumRequest, opts ...grpc.CallOption) (*Checksum, error)
 	// AcceptWallClock steps the node's steady clock to its wall clock. Cluster time
 	// follows if a majority of the nodes does so within 2 seconds.
-	AcceptWallClock(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error)
+	AcceptWallClock(ctx context.Context, in *AcceptWallClockRequest, opts ...grpc.CallOption) (*Empty, error)
 }
 
 type nodeClient struct {
@@ -355,7 +355,7 @@ func (c *nodeClient) GetChecksum(ctx context.Context, in *GetChecksumRequest, op
 	return out, nil
 }
 
-func (c *nodeClient) AcceptWallClock(ctx context.Context, in *Empty, opts ...grpc.CallOption) (*Empty, error) {
+func (c *nodeClient) AcceptWallClock(ctx context.Context, in *AcceptWallClockRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
 	err := c.cc.Invoke(ctx, Node_AcceptWallClock_FullMethodName, in, out, cOpts...)
@@ -423,7 +423,7 @@ type NodeServer interface {
 	GetChecksum(context.Context, *GetChecksumRequest) (*Checksum, error)
 	// AcceptWallClock steps the node's steady clock to its wall clock. Cluster time
 	// follows if a majority of the nodes does so within 2 seconds.
-	AcceptWallClock(context.Context, *Empty) (*Empty, error)
+	AcceptWallClock(context.Context, *AcceptWallClockRequest) (*Empty, error)
 	mustEmbedUnimplementedNodeServer()
 }
 
@@ -497,7 +497,7 @@ func (UnimplementedNodeServer) StartChecksum(context.Context, *ShardRequest) (*C
 func (UnimplementedNodeServer) GetChecksum(context.Context, *GetChecksumRequest) (*Checksum, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetChecksum not implemented")
 }
-func (UnimplementedNodeServer) AcceptWallClock(context.Context, *Empty) (*Empty, error) {
+func (UnimplementedNodeServer) AcceptWallClock(context.Context, *AcceptWallClockRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method AcceptWallClock not implemented")
 }
 func (UnimplementedNodeServer) mustEmbedUnimplementedNodeServer() {}
@@ -857,7 +857,7 @@ func _Node_GetChecksum_Handler(srv interface{}, ctx context.Context, dec func(in
 }
 
 func _Node_AcceptWallClock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(Empty)
+	in := new(AcceptWallClockRequest)
 	if err := dec(in); err != nil {
 		return nil, err
 	}
@@ -869,7 +869,7 @@ func _Node_AcceptWallClock_Handler(srv interface{}, ctx context.Context, dec fun
 		FullMethod: Node_AcceptWallClock_FullMethodName,
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(NodeServer).AcceptWallClock(ctx, req.(*Empty))
+		return srv.(NodeServer).AcceptWallClock(ctx, req.(*AcceptWallClockRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
