@@ -44,4 +44,7 @@ but a resolve could then never report an absent key. `TestStoredResult_TellsAnOm
 ## Clients of `9b471f3`
 
 They lack `is_erased`, and read an erased result as a counter of 0, as they did from `992f56b7`. Their outcome is right. A plain gRPC client of either release sends the same bytes, and one of
-`992f56b7` is promised `applied` with the mark, so no response suits both. `TestExternalExpectedFailure_ClientOfFormat4SeesAnErasedResult` shows it.
+`992f56b7` is promised `applied` with the mark, so no response suits both.
+Let two such clients, one of each release, repeat the same increment after an erasure. The node receives equal bytes, and so sends one response. `9b471f3` reports a failure only for an outcome other than `applied`,
+an error, or another number of results, and `992f56b7` reads those fields alike. So either the older client reads 0, or the supported one takes an applied payment for a failed one.
+The stream is no different: the fields that `992f56b7` has added to a batch are optional, so their absence identifies no release. `TestExternalExpectedFailure_ClientOfFormat4SeesAnErasedResult` shows it.

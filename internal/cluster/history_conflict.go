@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/format"
@@ -20,6 +21,14 @@ func (s *Survey) ListConflictingReplicas() []ShardProblem {
 		}
 		return fmt.Sprintf("history %d, which trust-disks began at %s by a node's wall clock", historyNumber, formatTime(format.GetEpochTime(historyNumber).UnixMilli()))
 	})
+}
+
+// getTrustNumber returns the highest Topology.TrustNumber of the nodes.
+func (s *Survey) getTrustNumber() (trustNumber uint64) {
+	for _, status := range s.Statuses {
+		trustNumber = max(trustNumber, status.GetTrustNumber())
+	}
+	return trustNumber
 }
 
 // KeepHistory ends the conflict of a shard's histories, and waits for its leader. The writes of the other histories are lost.
@@ -53,6 +62,7 @@ func (s *adminService) KeepHistory(ctx context.Context, request *adminv1.KeepHis
 			return fmt.Errorf("history %d of shard %d has no running majority of its voters: start their nodes with their data", request.HistoryNumber, request.ShardId)
 		}
 		conflict.KeptHistoryNumber = request.HistoryNumber
+		plan.Topology.TrustNumber = format.ChooseNextTrustNumber(max(plan.Topology.TrustNumber, survey.getTrustNumber()), time.Now())
 		return nil
 	})
 }

@@ -37,19 +37,20 @@ func GetReservedVersion(topology *nodev1.Topology) uint32 {
 	return max(GetVersion(topology), topology.GetReservedFormatVersion())
 }
 
-// MergeTopologies returns the newer of two topologies of a cluster with the higher format versions, or own itself if other adds nothing.
+// MergeTopologies returns the newer of two topologies of a cluster with the higher format versions and trust number, or own itself if other adds nothing.
 // After trust-disks, a topology with a higher Topology.version can precede the rise of the format.
 func MergeTopologies(own, other *nodev1.Topology) *nodev1.Topology {
 	newer, older := own, other
 	if other.Version > own.Version {
 		newer, older = other, own
 	}
-	if newer.FormatVersion >= older.FormatVersion && GetReservedVersion(newer) >= GetReservedVersion(older) {
+	if newer.FormatVersion >= older.FormatVersion && GetReservedVersion(newer) >= GetReservedVersion(older) && newer.TrustNumber >= older.TrustNumber {
 		return newer
 	}
 	merged := newer.CloneVT()
 	merged.FormatVersion = max(newer.FormatVersion, older.FormatVersion)
 	merged.ReservedFormatVersion = max(newer.ReservedFormatVersion, older.ReservedFormatVersion)
+	merged.TrustNumber = max(newer.TrustNumber, older.TrustNumber)
 	return merged
 }
 

@@ -30,6 +30,11 @@ func ChooseNextEpoch(term uint64, now time.Time) uint64 {
 	return (max(term>>epochShift, uint64(min(max(now.Unix(), 0), maxEpochSeconds))) + 1) << epochShift
 }
 
+// ChooseNextTrustNumber returns a Topology.TrustNumber that follows both trustNumber and now.
+func ChooseNextTrustNumber(trustNumber uint64, now time.Time) uint64 {
+	return GetEpoch(ChooseNextEpoch(trustNumber<<epochShift, now))
+}
+
 // GetEpoch returns the number of the epoch of term, which is 0 in a shard that trust-disks has never changed.
 func GetEpoch(term uint64) uint64 { return term >> epochShift }
 

@@ -81,6 +81,11 @@ func (v *service) TrustDisk(ctx context.Context, request *nodev1.TrustDiskReques
 		if err := s.recordTrust(ctx); err != nil {
 			return nil, fmt.Errorf("record the trust: %w", err)
 		}
+		if hasDataShard {
+			if err := s.raiseTrustNumber(ctx); err != nil {
+				return nil, fmt.Errorf("raise the trust number: %w", err)
+			}
+		}
 		for _, w := range s.workers {
 			if _, err := callWorker(ctx, w, func() (struct{}, error) {
 				for _, hosted := range w.replicas {

@@ -136,7 +136,7 @@ func (v *service) SetTopology(ctx context.Context, topology *nodev1.Topology) (*
 	})
 }
 
-// replaceTopology takes only the format versions of a topology that is not newer. The caller holds directoryLock.
+// replaceTopology takes only the format versions and the trust number of a topology that is not newer. The caller holds directoryLock.
 func (s *store) replaceTopology(topology *nodev1.Topology) error {
 	n := s.node
 	previous := n.LoadTopology()

@@ -35,6 +35,7 @@ func (n *Node) getStatus(ctx context.Context, request *nodev1.GetStatusRequest) 
 		ClusterId: current.identity.ClusterId, ClusterName: config.ClusterName,
 		TopologyVersion: n.LoadTopology().GetVersion(), Problem: current.problem, Ready: n.IsReady(),
 		Counters: n.metrics.collectCounters(), MaxFormatVersion: format.CurrentVersion, FormatVersion: n.LoadTopology().GetFormatVersion(),
+		TrustNumber: n.LoadTopology().GetTrustNumber(),
 	}
 	if status.ClusterId == 0 {
 		status.Node.AdoptionToken = n.getAdoptionToken()

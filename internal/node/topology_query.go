@@ -147,7 +147,8 @@ func (s *store) adoptNewerTopology(nodeID uint32) error {
 	return nil
 }
 
-// exchangeTopology adopts a node's topology if it is newer, or else its higher format version. It also fails if the node's clocks must be asked again soon.
+// exchangeTopology adopts a node's topology if it is newer, or else its higher format version and trust number.
+// It also fails if the node's clocks must be asked again soon.
 func (s *store) exchangeTopology(descriptor *nodev1.NodeDescriptor) error {
 	connection, err := s.config.Dial(descriptor.ClientAddress)
 	if err != nil {
@@ -166,7 +167,7 @@ func (s *store) exchangeTopology(descriptor *nodev1.NodeDescriptor) error {
 		return fmt.Errorf("the node at %s has no topology of cluster %016x", descriptor.ClientAddress, s.identity.ClusterId)
 	}
 	clockError := s.recordReportedTime(descriptor.Id, status, requestTime)
-	if own := s.node.LoadTopology(); status.TopologyVersion <= own.Version && status.FormatVersion <= own.FormatVersion {
+	if own := s.node.LoadTopology(); status.TopologyVersion <= own.Version && status.FormatVersion <= own.FormatVersion && status.TrustNumber <= own.TrustNumber {
 		return clockError
 	}
 	topology, err := peer.GetTopology(ctx, &nodev1.Empty{})

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/node/datadir"
 	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -79,6 +80,35 @@ func (s *store) recordTrust(ctx context.Context) error {
 		return err
 	}
 	return s.node.directory.WriteTrust(s.listConnectedStores(known))
+}
+
+// raiseTrustNumber raises the routing version of every node that answers, so that an import notices the loss wherever it asks.
+// The other nodes take the number from their next query of a topology.
+func (s *store) raiseTrustNumber(ctx context.Context) error {
+	if _, err := s.node.changeDirectory(ctx, func(*phase) error {
+		topology := s.node.LoadTopology().CloneVT()
+		topology.TrustNumber = format.ChooseNextTrustNumber(topology.TrustNumber, s.getEpochTime())
+		return s.replaceTopology(topology)
+	}); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, transport.ResponseTimeout)
+	defer cancel()
+	var group sync.WaitGroup
+	topology := s.node.LoadTopology()
+	for _, descriptor := range topology.Nodes {
+		if descriptor.Id == s.identity.NodeId {
+			continue
+		}
+		group.Go(func() {
+			if connection, err := s.config.Dial(descriptor.ClientAddress); err == nil {
+				defer connection.Close()
+				_, _ = nodev1.NewNodeClient(connection).SetTopology(ctx, topology)
+			}
+		})
+	}
+	group.Wait()
+	return nil
 }
 
 // trackWitnesses adds the peers of new connections to the witnesses of a trusted store.

@@ -98,7 +98,7 @@ func (v *clusterView) closeRouters() {
 // newRouting converts a topology. It leaves the cluster time unset.
 func newRouting(topology *nodev1.Topology) *onelogv1.Routing {
 	routing := &onelogv1.Routing{
-		ClusterId: topology.ClusterId, ClusterName: topology.ClusterName, Version: topology.Version,
+		ClusterId: topology.ClusterId, ClusterName: topology.ClusterName, Version: topology.GetRoutingVersion(),
 		ServesFramedProtocol: true, TracksImports: true, ChecksRetryDeadlines: true,
 	}
 	for _, descriptor := range topology.Nodes {
@@ -123,8 +123,8 @@ func sortBySuccession(placement *nodev1.Placement) []uint32 {
 
 // describeRouting answers a GetRoutingRequest.
 func (s *Server) describeRouting(topology *nodev1.Topology, knownVersion uint64) *onelogv1.Routing {
-	routing := &onelogv1.Routing{ClusterId: topology.ClusterId, ClusterName: topology.ClusterName, Version: topology.Version}
-	if knownVersion == 0 || topology.Version > knownVersion {
+	routing := &onelogv1.Routing{ClusterId: topology.ClusterId, ClusterName: topology.ClusterName, Version: topology.GetRoutingVersion()}
+	if knownVersion == 0 || routing.Version > knownVersion {
 		routing = newRouting(topology)
 	}
 	routing.Tentative = !s.config.Node.IsReady() || s.getCallTime() == 0

@@ -89,3 +89,43 @@ func TestExternalTrustDisks_BeginsAHistoryOnDisksOfThePreviousRelease(t *testing
 	c.RequireSuccess("resume")
 	devtest.WaitUntil(t, "the refund after resume", func() bool { return isRefunded("captured") })
 }
+
+// The import has no further line to write when it resumes, so only the routing can tell it of the loss.
+func TestExternalImport_OfThePreviousReleaseNoticesTrustDisks(t *testing.T) {
+	t.Parallel()
+	const line = `{"key": "{acct:7}/balance", "value": "100"}` + "\n"
+	released, current := buildReleasedBinary(t, previousRelease), devtest.BuildBinary(t)
+	c := startReleasedCluster(t, current, 3, 3)
+	trusted, copies := c.processIDs[:2], t.TempDir()
+	c.stopNodes(c.processIDs...)
+	for _, processID := range trusted {
+		require.NoError(t, os.CopyFS(filepath.Join(copies, fmt.Sprint(processID)), os.DirFS(c.GetDataDirectory(processID))))
+	}
+	c.startNodes(current, c.processIDs...)
+	inputPath := filepath.Join(t.TempDir(), "input.jsonl")
+	arguments := []string{"import", inputPath, "--checkpoint", inputPath + ".checkpoint"}
+	require.NoError(t, os.WriteFile(inputPath, []byte(line+"invalid\n"), 0o600))
+	c.CommandBinary = released
+	c.RequireFailure("resumes after line 1", arguments...)
+
+	c.stopNodes(c.processIDs...)
+	for _, processID := range trusted {
+		require.NoError(t, os.RemoveAll(c.GetDataDirectory(processID)))
+		require.NoError(t, os.Rename(filepath.Join(copies, fmt.Sprint(processID)), c.GetDataDirectory(processID)))
+	}
+	c.startNodes(current, trusted...)
+	c.CommandBinary = current
+	devtest.WaitUntil(t, "all replicas wait", func() bool {
+		var status cluster.Status
+		output, _, _ := c.RunCommand("status", "--json")
+		return json.Unmarshal([]byte(output), &status) == nil && len(status.WaitingReplicas) == 14
+	})
+	c.RequireSuccess("trust-disks", "--accept-data-loss")
+
+	require.NoError(t, os.WriteFile(inputPath, []byte(line), 0o600))
+	c.CommandBinary = released
+	c.RequireFailure("may have lost lines", arguments...)
+	c.RequireSuccess(append(arguments, "--restart")...)
+	c.CommandBinary = current
+	require.Equal(t, "100", c.RequireSuccess("get", "{acct:7}/balance"))
+}

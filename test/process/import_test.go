@@ -44,7 +44,7 @@ func TestImport_NeitherSucceedsNorResumesAcrossTrustDisks(t *testing.T) {
 	require.Contains(t, output.String(), bulk.ErrRecovered.Error())
 
 	require.NoError(t, os.WriteFile(inputPath, []byte(line+`{"key": "{acct:7}/second", "value": "1"}`+"\n"), 0o600))
-	c.RequireFailure(bulk.ErrRecovered.Error()+"; --restart", arguments...)
+	c.RequireFailure(bulk.ErrRecovered.Error()+" (see --checkpoint and --restart)", arguments...)
 	require.Empty(t, c.RequireSuccess("scan", "{acct:7}/"))
 	c.RequireSuccess(append(arguments, "--restart")...)
 	require.Equal(t, "100", c.RequireSuccess("get", "{acct:7}/balance"))

@@ -296,6 +296,18 @@ func TestTrustDisks_KeepsReplacedStoresWhoseClocksWereBehind(t *testing.T) {
 	})
 }
 
+func TestTrustDisks_RaisesTheRoutingVersionOfNodesThatWereDown(t *testing.T) {
+	runTrustedFleet(t, 5, lastShardID, func(*trustedFleet) {}, func(f *trustedFleet) {
+		f.followRunbook()
+		for _, machine := range f.nodes {
+			routing, err := onelogv1.NewKVClient(machine.connection).GetRouting(f.ctx, &onelogv1.GetRoutingRequest{})
+			require.NoError(f.t, err)
+			require.Equal(f.t, machine.requireStatus().TopologyVersion+f.trusted[0].requireStatus().TrustNumber*nodev1.RecoveryGap, routing.Version)
+			require.Greater(f.t, routing.Version, uint64(nodev1.RecoveryGap))
+		}
+	})
+}
+
 func TestTrustDisks_ContinuesAnEarlierTrustWithoutAConflict(t *testing.T) {
 	runTrustedFleet(t, 5, lastShardID, func(*trustedFleet) {}, func(f *trustedFleet) {
 		f.followRunbook()

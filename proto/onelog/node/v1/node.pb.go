@@ -684,6 +684,9 @@ type Topology struct {
 	// The format version for which nodes mark their data directories, if it is
 	// above format_version. It becomes format_version once all nodes have stored it.
 	ReservedFormatVersion uint32 `protobuf:"varint,10,opt,name=reserved_format_version,json=reservedFormatVersion,proto3" json:"reserved_format_version,omitempty"`
+	// Rises, at least to the Unix time in seconds, before a data shard's disk is trusted. Like the format versions,
+	// it spreads without a change of version, and never falls. Format version 6.
+	TrustNumber uint64 `protobuf:"varint,73,opt,name=trust_number,json=trustNumber,proto3" json:"trust_number,omitempty"`
 	// Stores that recover has fenced. They never serve again, and only an operator erases them.
 	LostStoreIds []uint64 `protobuf:"fixed64,11,rep,packed,name=lost_store_ids,json=lostStoreIds,proto3" json:"lost_store_ids,omitempty"`
 	// Indexed by shard ID. Empty until a store is replaced. Format version 3.
@@ -797,6 +800,13 @@ func (x *Topology) GetFormatVersion() uint32 {
 func (x *Topology) GetReservedFormatVersion() uint32 {
 	if x != nil {
 		return x.ReservedFormatVersion
+	}
+	return 0
+}
+
+func (x *Topology) GetTrustNumber() uint64 {
+	if x != nil {
+		return x.TrustNumber
 	}
 	return 0
 }
@@ -2717,6 +2727,8 @@ type NodeStatus struct {
 	CertificateFingerprint []byte `protobuf:"bytes,90,opt,name=certificate_fingerprint,json=certificateFingerprint,proto3" json:"certificate_fingerprint,omitempty"`
 	// That of the node's topology. After trust-disks it can exceed that of a higher topology_version.
 	FormatVersion uint32 `protobuf:"varint,91,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// That of the node's topology.
+	TrustNumber   uint64 `protobuf:"varint,95,opt,name=trust_number,json=trustNumber,proto3" json:"trust_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3006,6 +3018,13 @@ func (x *NodeStatus) GetCertificateFingerprint() []byte {
 func (x *NodeStatus) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetTrustNumber() uint64 {
+	if x != nil {
+		return x.TrustNumber
 	}
 	return 0
 }
@@ -4973,7 +4992,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\tPlacement\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\rR\anodeIds\x12'\n" +
 	"\x0fis_concentrated\x18\x02 \x01(\bR\x0eisConcentrated\x12(\n" +
-	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xa9\b\n" +
+	"\x10is_leader_pinned\x18\x03 \x01(\bR\x0eisLeaderPinned\"\xcc\b\n" +
 	"\bTopology\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12!\n" +
@@ -4987,7 +5006,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\arestore\x18\b \x01(\v2\x17.onelog.node.v1.RestoreR\arestore\x12%\n" +
 	"\x0eformat_version\x18\t \x01(\rR\rformatVersion\x126\n" +
 	"\x17reserved_format_version\x18\n" +
-	" \x01(\rR\x15reservedFormatVersion\x12$\n" +
+	" \x01(\rR\x15reservedFormatVersion\x12!\n" +
+	"\ftrust_number\x18I \x01(\x04R\vtrustNumber\x12$\n" +
 	"\x0elost_store_ids\x18\v \x03(\x06R\flostStoreIds\x12D\n" +
 	"\x0evalid_replicas\x18\f \x03(\v2\x1d.onelog.node.v1.ValidReplicasR\rvalidReplicas\x12,\n" +
 	"\x12answered_store_ids\x18@ \x03(\x06R\x10answeredStoreIds\x12U\n" +
@@ -5189,7 +5209,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x1cWRITE_REFUSAL_COMMIT_STALLED\x10\x04\x12\x1b\n" +
 	"\x17WRITE_REFUSAL_THROTTLED\x10\x05\x12!\n" +
 	"\x1dWRITE_REFUSAL_NO_CLUSTER_TIME\x10\x06\x12\x1f\n" +
-	"\x1bWRITE_REFUSAL_LEADER_CHANGE\x10\aJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\xd6\r\n" +
+	"\x1bWRITE_REFUSAL_LEADER_CHANGE\x10\aJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\xf9\r\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -5236,7 +5256,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\flog_position\x18F \x01(\v2\x1b.onelog.node.v1.LogPositionR\vlogPosition\x122\n" +
 	"\x15configured_cluster_id\x18G \x01(\x06R\x13configuredClusterId\x127\n" +
 	"\x17certificate_fingerprint\x18Z \x01(\fR\x16certificateFingerprint\x12%\n" +
-	"\x0eformat_version\x18[ \x01(\rR\rformatVersion\x1a;\n" +
+	"\x0eformat_version\x18[ \x01(\rR\rformatVersion\x12!\n" +
+	"\ftrust_number\x18_ \x01(\x04R\vtrustNumber\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"e\n" +

@@ -148,6 +148,7 @@ func (m *Topology) CloneVT() *Topology {
 	r.Restore = m.Restore.CloneVT()
 	r.FormatVersion = m.FormatVersion
 	r.ReservedFormatVersion = m.ReservedFormatVersion
+	r.TrustNumber = m.TrustNumber
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeDescriptor, len(rhs))
 		for k, v := range rhs {
@@ -826,6 +827,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.LogPosition = m.LogPosition.CloneVT()
 	r.ConfiguredClusterId = m.ConfiguredClusterId
 	r.FormatVersion = m.FormatVersion
+	r.TrustNumber = m.TrustNumber
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaStatus, len(rhs))
 		for k, v := range rhs {
@@ -1830,6 +1832,9 @@ func (this *Topology) EqualVT(that *Topology) bool {
 				return false
 			}
 		}
+	}
+	if this.TrustNumber != that.TrustNumber {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2879,6 +2884,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.FormatVersion != that.FormatVersion {
+		return false
+	}
+	if this.TrustNumber != that.TrustNumber {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4135,6 +4143,13 @@ func (m *Topology) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TrustNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrustNumber))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc8
 	}
 	if len(m.HistoryConflicts) > 0 {
 		for k := range m.HistoryConflicts {
@@ -5957,6 +5972,13 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TrustNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrustNumber))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.FormatVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FormatVersion))
@@ -8225,6 +8247,9 @@ func (m *Topology) SizeVT() (n int) {
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
 	}
+	if m.TrustNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrustNumber))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -9009,6 +9034,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.FormatVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.FormatVersion))
+	}
+	if m.TrustNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrustNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11207,6 +11235,25 @@ func (m *Topology) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HistoryConflicts[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrustNumber", wireType)
+			}
+			m.TrustNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrustNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16348,6 +16395,25 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrustNumber", wireType)
+			}
+			m.TrustNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrustNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -22045,6 +22111,25 @@ func (m *Topology) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HistoryConflicts[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 73:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrustNumber", wireType)
+			}
+			m.TrustNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrustNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27191,6 +27276,25 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.FormatVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 95:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrustNumber", wireType)
+			}
+			m.TrustNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrustNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -12,6 +12,9 @@ const lostStoreProblem = "was declared lost by a recovery"
 // IsLostStoreProblem reports whether the problem of a damaged store is that a recovery has excluded it.
 func IsLostStoreProblem(problem string) bool { return strings.Contains(problem, lostStoreProblem) }
 
+// GetRoutingVersion returns Routing.version. A client takes a rise by RecoveryGap for a possible loss of writes.
+func (x *Topology) GetRoutingVersion() uint64 { return x.Version + x.TrustNumber*RecoveryGap }
+
 // FindValidReplicas returns a shard's entry in ValidReplicas, or nil.
 func (x *Topology) FindValidReplicas(shardID uint32) *ValidReplicas {
 	if int(shardID) >= len(x.GetValidReplicas()) {
