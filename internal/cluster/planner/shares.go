@@ -23,6 +23,8 @@ const (
 	fullUtilization  = 0.95
 	// The p99 grows with this power of the time that the cores need for a given work.
 	stealExponent = 3
+	// Up to maxQuietStealFactor, at which hosts withhold an eighth of the CPU time, the noise stays within toleratedRatio.
+	maxQuietStealFactor = 1.5
 	// Each sample adds the binary logarithm of a node's latency, over toleratedRatio times its peers' median, to its excess.
 	// At maxExcess the node is lagging: after 22 samples at 1.5 times the median, or 8 at twice. That takes at least minLagSampleCount
 	// samples, so that pauses of its host move nothing, or half as many if the node is overloaded.
@@ -56,7 +58,7 @@ const (
 //
 // Invariants:
 //   - A leader moves only away from a lagging node or to an underused one, and only if the
-//     estimated capacities predict a lower utilization for the busier of the two.
+//     estimated capacities predict a lower utilization for the busier of the two. Only divideAroundHotShards needs neither.
 //   - No single sample makes a node lagging, so one pause of its host moves nothing.
 //   - The published leaders are the only lasting state, so a new controller reverses nothing.
 type shareState struct {
@@ -77,8 +79,12 @@ type shareState struct {
 func (s *shareState) isLagging() bool   { return s.excess >= maxExcess }
 func (s *shareState) isUnderused() bool { return s.spareCount >= maxSpareCount }
 
+func (s *shareState) showsNoLag() bool {
+	return s.excess <= maxExcess/minLagSampleCount && s.stealRatio < toleratedRatio
+}
+
 func (n *nodeState) mayGainLeaders() bool {
-	return n.share.excess <= maxExcess/minLagSampleCount && n.share.stealRatio < toleratedRatio && getSaturationFactor(n) == 1 &&
+	return n.share.showsNoLag() && getSaturationFactor(n) == 1 &&
 		// A node that is this busy as a mere follower has no room, although no request shows that.
 		(n.load.requestRate >= minRelievedRate || n.share.utilization <= busyUtilization)
 }
@@ -180,7 +186,9 @@ func (p *Planner) trackShares() {
 		}
 		stealRatio := 1.0
 		if peerSaturation == 1 {
-			stealRatio = getStealFactor(node) / p.findPeerMedian(node, getStealFactor)
+			// The noise of a sample grows with the time that all hosts withhold, so a root reduces the ratio as much.
+			peerFactor := p.findPeerMedian(node, getStealFactor)
+			stealRatio = math.Pow(getStealFactor(node)/peerFactor, min(maxQuietStealFactor/peerFactor, 1))
 		}
 		ratio, share.stealRatio = max(ratio, stealRatio), addToMean(share.stealRatio, min(stealRatio, maxLagFactor))
 		maxIncrease := maxExcess / minLagSampleCount
@@ -276,13 +284,14 @@ func (p *Planner) adoptSuccessors(now time.Time) (leaderIDs map[uint32]uint32) {
 
 // divideLeaders returns the new leaders by shard ID, and discards the evidence that has led to them.
 func (p *Planner) divideLeaders(now time.Time) (leaderIDs map[uint32]uint32) {
-	if !slices.ContainsFunc(p.plan.Topology.Nodes, func(node *nodev1.NodeDescriptor) bool {
+	leaderIDs, movable := p.divideAroundHotShards(now)
+	if len(leaderIDs) == 0 && slices.ContainsFunc(p.plan.Topology.Nodes, func(node *nodev1.NodeDescriptor) bool {
 		return p.nodes[node.Id].share.isLagging() || p.nodes[node.Id].share.isUnderused()
 	}) {
-		return nil
+		var nodes map[uint32]*placement.LeaderNode
+		nodes, movable = p.describeShares(now)
+		leaderIDs = placement.DivideLeaders(nodes, movable)
 	}
-	nodes, movable := p.describeShares(now)
-	leaderIDs = placement.DivideLeaders(nodes, movable)
 	var changedIDs []uint32
 	for _, shard := range movable {
 		if targetID := leaderIDs[shard.ShardID]; targetID != 0 {

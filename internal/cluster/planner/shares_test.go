@@ -191,10 +191,11 @@ func TestShares_LeaveAHotShardAloneOnItsNode(t *testing.T) {
 	runFleetModels(t, 5, func(t *testing.T, f *fleetModel) { require.Equal(t, 1, f.runHotShard(0.9)) })
 }
 
-// No node has room, so the other shards of the hot shard's leader are refused as often as that shard.
-func TestExpectedFailure_SharesLeaveAHotShardAloneWhileAllNodesAreSaturated(t *testing.T) {
+func TestShares_LeaveAHotShardAloneWhileAllNodesAreSaturated(t *testing.T) {
 	runFleetModels(t, 5, func(t *testing.T, f *fleetModel) {
-		require.Greater(t, f.runHotShard(2), 1, "the issue is fixed: make this an ordinary test")
+		require.Equal(t, 1, f.runHotShard(2))
+		f.runFor(10 * time.Minute)
+		require.Zero(t, f.transferCount)
 	})
 }
 
@@ -298,17 +299,19 @@ func TestShares_LeaveTwoNodesThatLoseAQuarterOfTheirCPU(t *testing.T) {
 	})
 }
 
-// No leader should move with either stolenShare. See docs/reference/known-issues.md.
-func TestExpectedFailure_SharesIgnoreCPUTimeThatAllHostsWithhold(t *testing.T) {
-	for stolenShare, expectsTransfers := range map[float64]bool{0.15: false, 0.5: true} {
+func TestShares_IgnoreCPUTimeThatAllHostsWithhold(t *testing.T) {
+	for _, stolenShare := range []float64{0.15, 0.3, 0.4, 0.5} {
 		runFleetModels(t, 5, func(t *testing.T, f *fleetModel) {
 			f.startModerateLoad()
 			f.offeredRate /= 2
 			for _, machine := range f.machines {
 				machine.stolenShare = stolenShare
 			}
-			f.runFor(2 * time.Minute)
-			require.Equal(t, expectsTransfers, f.transferCount > 0, "stolen share %v", stolenShare)
+			f.runFor(10 * time.Minute)
+			require.Zero(t, f.transferCount, "stolen share %v", stolenShare)
+			f.machines[2].stolenShare = 0.8
+			f.runFor(time.Minute)
+			require.LessOrEqual(t, f.countLedShards(2), 3, "stolen share %v", stolenShare)
 		})
 	}
 }

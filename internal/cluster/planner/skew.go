@@ -99,6 +99,58 @@ func (p *Planner) updateIsolation(shards []*nodev1.Placement, state *copysetStat
 	return hasChanged
 }
 
+// divideAroundHotShards returns new leaders for the other shards of a hot shard's leader, and the shards that it has considered.
+// It covers the spread copysets without a node that has room, whose utilizations are all equal and so move no leader.
+func (p *Planner) divideAroundHotShards(now time.Time) (leaderIDs map[uint32]uint32, movable []placement.LedShard) {
+	hotShardIDs := p.findHotShardsWithoutRoom()
+	if len(hotShardIDs) == 0 {
+		return nil, nil
+	}
+	nodes, movable := p.describeShares(now)
+	for id, node := range nodes {
+		if node.MayGain = hotShardIDs[id] == 0 && p.nodes[id].share.showsNoLag(); hotShardIDs[id] != 0 {
+			// The hot shard takes all of the node's capacity.
+			node.Capacity, node.MustYield, node.IsOverloaded, node.KeepsLastShard = 0, true, true, false
+		}
+	}
+	movable = slices.DeleteFunc(movable, func(shard placement.LedShard) bool {
+		return hotShardIDs[shard.LeaderID] == 0 || hotShardIDs[shard.LeaderID] == shard.ShardID
+	})
+	return placement.DivideLeaders(nodes, movable), movable
+}
+
+// findHotShardsWithoutRoom returns, by the ID of its lastingly saturated leader, a shard with over isolationShare of its copyset's offered requests.
+func (p *Planner) findHotShardsWithoutRoom() (hotShardIDs map[uint32]uint32) {
+	var rates []float64
+	hotShardIDs = make(map[uint32]uint32)
+	for _, state := range p.copysets {
+		fitNodeIDs := p.listFitNodes(state.NodeIDs)
+		if state.IsConcentrated || len(fitNodeIDs) < 2 || slices.ContainsFunc(fitNodeIDs, func(id uint32) bool {
+			return p.nodes[id].mayGainLeaders() || p.nodes[id].shardRates.byShard == nil
+		}) {
+			continue
+		}
+		if rates == nil {
+			rates = p.sumShardRates()
+		}
+		var hotID uint32
+		var hotRate, totalRate float64
+		for _, id := range state.ShardIDs {
+			if leader := p.nodes[p.shards[id].leaderID]; leader != nil {
+				// Only a node counts its refusals, so its shards share them in proportion.
+				offeredRate := rates[id] * (1 + leader.load.refusedRate/max(leader.load.requestRate, 1))
+				if totalRate += offeredRate; offeredRate > hotRate {
+					hotID, hotRate = id, offeredRate
+				}
+			}
+		}
+		if leaderID := p.shards[hotID].leaderID; hotRate > max(totalRate*isolationShare, minRelievedRate) && p.nodes[leaderID].load.saturatedSampleCount >= minLagSampleCount {
+			hotShardIDs[leaderID] = hotID
+		}
+	}
+	return hotShardIDs
+}
+
 // listFitNodes returns those of nodeIDs that may take more load.
 func (p *Planner) listFitNodes(nodeIDs []uint32) []uint32 {
 	return slices.DeleteFunc(slices.Clone(nodeIDs), func(id uint32) bool { return !p.nodes[id].isFit() })

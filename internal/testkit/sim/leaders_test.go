@@ -224,9 +224,6 @@ func TestSaturatedCopyset_LeavesAHotShardAloneOnItsNode(t *testing.T) {
 		s.setSaturated(true)
 		s.waitUntil(recoveryTimeout, "a node that leads only the hot shard", func() error {
 			leaders := s.waitUntilBalanced().leaders[1:]
-			for _, machine := range s.nodes {
-				machine.cores.setSaturated(machine == leaders[0])
-			}
 			if slices.Contains(leaders[1:], leaders[0]) {
 				return fmt.Errorf("the data shards have the leaders %v", getHosts(leaders...))
 			}
