@@ -18,6 +18,8 @@ const (
 	// A delay counts only with minHandlerQueueLength requests, so that a starved process is no overload.
 	// It must recur in lastingRoundCount rounds of updateInterval, so that a burst is none.
 	minHandlerQueueLength, lastingRoundCount = 64, 4
+	// A delay that falls by 1/drainDivisor below that of the first such round belongs to a queue that drains, and restarts their count.
+	drainDivisor = 8
 	// Below busyUtilization, a handler waits for a disk or a peer, and no refusal would shorten that.
 	busyUtilization = 0.85
 	// maxHoldTime bounds the hold. For that long after a refusal, one late round suffices, because the held callers return.
@@ -54,6 +56,8 @@ type HandlerQueue struct {
 	// These belong to the goroutine that reads the pipe.
 	lateRoundCount          int
 	roundStartAt, refusedAt time.Duration
+	// firstLateDelay is the delay of the first of the late rounds.
+	firstLateDelay time.Duration
 	// These are sums over the round's probes. Each delay is weighted by the length of its queue.
 	queuedCount   int64
 	weightedDelay time.Duration
@@ -156,6 +160,9 @@ func (q *HandlerQueue) finishRound(now time.Duration) {
 		q.lateRoundCount = 0
 		q.excessCount.Store(0)
 		return
+	}
+	if q.lateRoundCount == 0 || queuedTime < q.firstLateDelay-q.firstLateDelay/drainDivisor {
+		q.lateRoundCount, q.firstLateDelay = 0, queuedTime
 	}
 	if q.lateRoundCount++; q.lateRoundCount >= lastingRoundCount || isRefusing {
 		q.refusedAt = now

@@ -66,6 +66,18 @@ func TestHandlerQueue_RefusesNothingAtLastingDelayOf15ms(t *testing.T) {
 	require.Zero(t, countHeld(t, q))
 }
 
+func TestHandlerQueue_RefusesNothingWhileItDrainsAfterAPause(t *testing.T) {
+	for _, remainingPercent := range []time.Duration{50, 80, 95} {
+		q := &HandlerQueue{getUtilization: getFullUtilization}
+		for delay := 5 * time.Second; delay >= 100*time.Millisecond; delay = delay * remainingPercent / 100 {
+			recordRounds(q, delay, 0, 800, 1)
+			require.Zero(t, countHeld(t, q), "delay %s, of which each round leaves %d%%", delay, remainingPercent)
+		}
+		recordRounds(q, 80*time.Millisecond, 0, 800, lastingRoundCount)
+		require.Positive(t, countHeld(t, q), "a queue that remains")
+	}
+}
+
 func getFullUtilization() float64 { return 1 }
 
 func TestHandlerQueue_HoldsOtherRefusalsOnlyBesideAQueue(t *testing.T) {
