@@ -1,7 +1,7 @@
 ---
 kind: bug
 area: overload
-status: open
+status: current
 ---
 # Transfers to a failed copyset start credits on healthy nodes
 
@@ -23,6 +23,28 @@ Two runs without the pause shed none. With 4 GiB, one of two runs shed 51. Four 
 | Ignore the waits of a connection that holds most of the used memory | The lost requests started the credits instead, in 4 of 4 runs |
 | Count no refusal with `node_memory` or `shard_limit` as lost | No credits in 2 runs with 20 clients, but still in 2 with one. It would also hide an overload that meets a shard's limit |
 
-A fix needs the first change, and a refusal that tells the controller that its participant is silent.
+**Fix.** Both causes were narrower than they had seemed.
 
-**Test.** `TestExpectedFailure_RefusalsForAFailedShardStartNoCredits` has the first cause, in the controller only.
+- The refusals came from the home's budget of calls, and counted while the shard was not marked silent, which takes a timed-out call. A refused attempt is now no load if one of its shards has sent no vote for two ticks.
+  That is the criterion for an attempt that waits, so an overloaded shard that still votes counts as before.
+- The memory belonged to *forwarded* requests. A client relays all its held calls at once, before the relay's router has found the leader silent, so the check at their start passed them all. They then kept
+  the connection's share for 4.5 s or more, and its calls to healthy shards waited as long. The router now ends such a call after 1 s if its shard has no usable leader and its connection is short of memory.
+
+The same setup on idle cores, with 1,000 of the other client's 8,000 writes/s as transfers from the third row on. A tenth of the first client's calls in those rows went to healthy shards.
+
+| Transfers | Before | After |
+|---|---|---|
+| 20 clients, failed participants, 2 s | Credits five times, 9 shed | No credits |
+| 1 or 20 clients, to a key with a stuck holder | Credits in 2 of 2 runs, 4 and 416 shed | No credits in 2 runs |
+| 1 client, failed homes too, 5 s | 45 shed. Of its own healthy calls 2,808 failed, and the longest took 3.5 s | None failed, 0.6 s |
+| The same with 10 s | None failed, 4.6 s | None failed, 0.6 s |
+
+A third change ignored a connection's wait for memory while most of its requests were forwarded or waited for a lock. With the second it changed nothing in five runs with timeouts from 0.7 to 3 s, and was removed.
+
+**Cost.** A forwarded write that has reached a leader which then stays silent for 1 s can end as unknown before its timeout, if its connection has over half of its share.
+
+**What remains.** A holder is [stuck only after a failed query](waiters-of-stuck-holders.md), which takes up to 1.25 s. Until then, 8,000 transfers/s to its key look like a saturated account if its shard votes on other transfers.
+They filled the home's budget of calls to that shard, which refused 11 and 17 other transfers in two runs, and started credits in one, without a shed write.
+
+**Tests.** `TestTransaction_ThatIsRefusedAtOnceIsLoadOnlyIfItsParticipantVotes` replaces the expected failure, which gave the controller refusals that it no longer gets.
+`TestStream_ServesAHealthyShardWithoutCreditsWhileItForwardsToASilentLeader` had a healthy write wait for 5.5 s.

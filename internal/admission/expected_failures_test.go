@@ -45,26 +45,3 @@ func TestExpectedFailure_AMildOverloadGetsCreditsBeforeRequestsWaitForASecond(t 
 	m.runFor(15_000, 95)
 	require.Greater(t, slices.Max(m.runFor(8000, 125).latencies), time.Second, fixedMessage)
 }
-
-func TestExpectedFailure_HandlerQueueRefusesNothingWhileItDrainsAfterAPause(t *testing.T) {
-	q := &HandlerQueue{getUtilization: getFullUtilization}
-	for delay := 800 * time.Millisecond; delay >= 100*time.Millisecond; delay /= 2 {
-		recordRounds(q, delay, 0, 800, 1)
-	}
-	require.Positive(t, countHeld(t, q), fixedMessage)
-}
-
-// A shard is stalled only while it has admitted requests, so the immediate refusals of transfers to a failed one count as lost.
-func TestExpectedFailure_RefusalsForAFailedShardStartNoCredits(t *testing.T) {
-	for _, refusalsPerMs := range []int{0, 16} {
-		c, client := new(Controller), new(Client)
-		for now := time.Millisecond; now < 3*time.Second && !c.HasCredits(); now += time.Millisecond {
-			for shard, result := range append([]Result{ResultServed}, slices.Repeat([]Result{ResultRefused}, refusalsPerMs)...) {
-				if request := (Request{Client: client, Shard: uint32(min(shard, 1)), Timeout: 2 * time.Second}); c.AdmitRequest(request, now) {
-					c.FinishRequest(request, result, now, now)
-				}
-			}
-		}
-		require.Equal(t, refusalsPerMs > 0, c.HasCredits(), fixedMessage)
-	}
-}

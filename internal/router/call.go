@@ -46,7 +46,10 @@ const (
 	maxRetryCredit     = 1000 * retryCost
 )
 
-var errSessionExpired = errors.New("session lifetime exceeded")
+var (
+	errSessionExpired = errors.New("session lifetime exceeded")
+	errHoldsMemory    = errors.New("the connection has too many requests in progress")
+)
 
 // call is one request. All but the atomic fields is constant or guarded by shard.mutex.
 type call struct {

@@ -28,6 +28,14 @@ func MarkRelayed(ctx context.Context) context.Context {
 	return context.WithValue(ctx, relayedKey{}, true)
 }
 
+type memoryCheckKey struct{}
+
+// WithMemoryCheck returns the context for a forwarded request. While its shard has no usable leader, the
+// call ends after maxHeldTime if isShortOfMemory returns true. That runs under a shard's mutex.
+func WithMemoryCheck(ctx context.Context, isShortOfMemory func() bool) context.Context {
+	return context.WithValue(ctx, memoryCheckKey{}, isShortOfMemory)
+}
+
 type lightKey struct{}
 
 // MarkLight returns the context for a request that a forwarder must not shed, because other callers cause the load.

@@ -376,6 +376,8 @@ func (s *shard) abandonCall(c *call, reason error) *call {
 	}
 	if errors.Is(reason, errClosed) {
 		failure = request.NewRefusalError(request.ReasonClientClosed, failure.Message)
+	} else if errors.Is(reason, errHoldsMemory) {
+		failure = request.NewRefusalError(request.ReasonNodeMemory, failure.Message)
 	} else if refusal := s.findCertificateRefusal(); refusal != nil && !errors.Is(reason, context.Canceled) {
 		failure = refusal
 	}

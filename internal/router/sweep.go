@@ -22,6 +22,8 @@ const (
 	// After slowReadDelay a follower read tries another replica, and waits four times as long for each further one.
 	slowReadDelay               = 500 * time.Millisecond
 	slowShiftStep, maxSlowShift = 2, 6
+	// maxHeldTime lets a forwarded call outlast a failover, however short of memory its connection is.
+	maxHeldTime = time.Second
 )
 
 // activeShard is a shard that has had calls since its last visit.
@@ -239,7 +241,7 @@ func (s *shard) sweepCalls(next *call, idleLimit int, now time.Duration, ended [
 	for next != nil && idleLimit > 0 {
 		c, previousLink := next, next.link
 		next = c.next
-		if reason := c.getEndReason(now); reason != nil {
+		if reason := cmp.Or(c.getEndReason(now), s.checkHeldMemory(c, now)); reason != nil {
 			ended = append(ended, s.abandonCall(c, reason))
 			continue
 		}
@@ -254,6 +256,16 @@ func (s *shard) sweepCalls(next *call, idleLimit int, now time.Duration, ended [
 		}
 	}
 	return ended, next
+}
+
+// checkHeldMemory returns errHoldsMemory if a forwarded call waits for a failed shard with memory that its connection needs.
+func (s *shard) checkHeldMemory(c *call, now time.Duration) error {
+	if s.router.config.IsForwarder && now-c.startedAt >= maxHeldTime && !s.leader.isUsable() {
+		if isShortOfMemory, hasCheck := c.ctx.Value(memoryCheckKey{}).(func() bool); hasCheck && isShortOfMemory() {
+			return errHoldsMemory
+		}
+	}
+	return nil
 }
 
 // checkAttempt withdraws an attempt that another node can take over.

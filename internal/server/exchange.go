@@ -207,6 +207,10 @@ func (e *exchange) forwardRequest(now time.Duration) {
 	if e.batch.connection.isFromNode {
 		ctx = router.MarkRelayed(ctx)
 	}
+	if e.batch.queue != nil {
+		// The leader may have seemed usable in startForwarding.
+		ctx = router.WithMemoryCheck(ctx, e.batch.connection.memory.Requests.IsHalfFull)
+	}
 	if e.batch.server.controllers.recordForwarding(e.batch.clientLoad) {
 		ctx = router.MarkLight(ctx)
 	}

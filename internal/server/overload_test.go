@@ -374,6 +374,43 @@ func TestStream_ServesAHealthyShardWhileItForwardsToOneWithoutALeader(t *testing
 	})
 }
 
+// The requests for shard 1 fill the connection's share of the memory before the router finds that their leader is silent.
+func TestStream_ServesAHealthyShardWithoutCreditsWhileItForwardsToASilentLeader(t *testing.T) {
+	for _, timeoutMs := range []uint32{700, 2000, 30_000} {
+		runWithEachProtocol(t, func(t *testing.T, c *servertest.Cluster, open openFunc) {
+			const batchCount = 4000
+			c.SetHandler(func(a servertest.Attempt) { servertest.NewLeaderHandler(3 - a.Shard)(a) })
+			c.Fabric.Partition([]string{"node2"}, []string{"node1", "node3"})
+			stream, value, startTime := open(t.Context(), 1), make([]byte, 16<<10), time.Now()
+			getSendTime := func(id uint64) time.Time { return startTime.Add(time.Duration(id) * time.Millisecond) }
+			var group errgroup.Group
+			group.Go(func() (err error) {
+				for id := uint64(1); id <= batchCount && err == nil; id++ {
+					time.Sleep(time.Until(getSendTime(id)))
+					err = stream.SendFrame(encodeFrame(&onelogv1.RequestBatch{SentAtMs: id, Requests: []*onelogv1.Request{
+						{TimeoutMs: timeoutMs, Operations: []*onelogv1.Operation{{Type: request.Put, Key: servertest.FindKey(1), Value: value}}},
+						{Id: id, TimeoutMs: 30_000, Operations: []*onelogv1.Operation{{Type: request.Put, Key: servertest.FindKey(2)}}},
+					}}))
+				}
+				return err
+			})
+			for appliedCount := 0; appliedCount < batchCount; {
+				batch, err := stream.Recv()
+				require.NoError(t, err)
+				require.Zero(t, batch.CreditCount+batch.HotCreditCount, "timeout %d ms", timeoutMs)
+				for _, response := range batch.Responses {
+					require.Equal(t, response.Id != 0, response.Outcome == request.Applied, response.Error)
+					if response.Id != 0 {
+						appliedCount++
+						require.Less(t, time.Since(getSendTime(response.Id)), 1500*time.Millisecond, "timeout %d ms", timeoutMs)
+					}
+				}
+			}
+			require.NoError(t, group.Wait())
+		})
+	}
+}
+
 func TestOverload_LeavesNoCreditsWithCallsForAShardWithoutALeader(t *testing.T) {
 	requireGoodputBesideFailedShards(t, servertest.NewLeaderHandler(0))
 }

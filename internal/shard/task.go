@@ -281,6 +281,11 @@ func (s *Shard) finishTask(task *Task, response *onelogv1.Response) {
 	}
 	s.releaseTask(task)
 	task.reportQueueDelay(response)
+	if t := task.Transaction; response.Error != nil && t != nil && t.Owner != nil && t.HasPartIn(s.hasStoppedVoting) {
+		// The calls to a shard without votes fill their budget, so further attempts are refused before their wait is long.
+		// Those are no lost load. An idle shard has no votes either, which only omits a few refusals.
+		task.addWaitTicks(longWaitTicks)
+	}
 	switch {
 	case response.Error != nil:
 	case task.Request.Step != nil:

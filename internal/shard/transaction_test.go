@@ -162,6 +162,25 @@ func TestTransaction_RemainsLoadWhileItsParticipantAnswersOtherCalls(t *testing.
 	}
 }
 
+func TestTransaction_ThatIsRefusedAtOnceIsLoadOnlyIfItsParticipantVotes(t *testing.T) {
+	for isVoting, expectedWaitCount := range map[bool]int{true: 0, false: 1} {
+		g, leader := newLedGroup(t)
+		g.submitOperation("in the memtable")
+		g.runUntilIdle(connectAll)
+		host, observer := g.hosts[1], &countingObserver{}
+		task, remote := &Task{Sink: observer}, &onelogv1.Operation{Type: request.Put, Key: []byte("in another shard")}
+		task.Initialize(1, 1000, &onelogv1.Request{Operations: append(newTestTask("new").Request.Operations, remote)})
+		if g.elapsedMilli += 200; isVoting {
+			host.peer.VotedAt = g.elapsedMilli
+		}
+		leader.SubmitTask(task)
+		leader.StartTasks(testQuotaBytes)
+		leader.ResumeCall(&host.calls[0], request.NewRefusal(0, request.NewRefusalError(request.ReasonWorkerLimit, "full budget")))
+		require.Equal(t, request.ReasonWorkerLimit, host.responsesByTask[task].GetError().GetReason())
+		require.Equal(t, expectedWaitCount, observer.waitCount)
+	}
+}
+
 func TestPrepare_ReportsItsWaitInTheBacklogAndIsRefusedAfterHalfOfItsCallersTimeout(t *testing.T) {
 	for waitMs, expectedOutcome := range map[int64]onelogv1.Outcome{250: request.Applied, 251: request.NotApplied} {
 		g, leader := newLedGroup(t)
