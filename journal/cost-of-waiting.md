@@ -41,6 +41,17 @@ and other changes lie between these builds.
 
 **The start is still quadratic.** A bound on the first queries would delay each start by a second per group of silent nodes. Leaving out the call back needs another argument for why a copy of a node does no harm. Neither was built.
 
+A later check measured what either could gain, with builds that are not safe. One run each, on four prioritized cores of a busy host:
+
+| Build | Healthy after `init` | After a restart | CPU time of the script |
+|---|---|---|---|
+| Unchanged | 2.9 s | 10.6 s | 94 s |
+| Without any call back | 1.8 s | 9.6 s | 83 s |
+| Without the first query of all nodes | 1.7 s | 7.4 s | 74 s |
+
+So the quadratic part is at most a third of the time. The query of all nodes cannot be left out: an old store may share no shard with a current one, and any single node may be the only reachable one that knows.
+Taking the caller's identity from the answer to the node's own query would be safe, but saves at most half of the calls back, or about 0.5 s. It was not built.
+
 ## Tests
 
 `TestSubmit_DialsTenTimesPerSecondWhileAllNodesAreDown` counted 3,066 dials in 20 s before, and allows 200. `TestSubmit_PingsNoStandbyWhileTheSlowLeaderAnswersPings` and `TestExchangeTopology_AsksForNoLoad` cover the other changes.

@@ -24,5 +24,6 @@ and the node refuses the excess itself.
 **Cost.** A write compares each key's slot with up to 16 instead of one, only while any is hot. That was not measured. One selection takes twice as many samples, and a slot stays hot with 1/16 of them instead of 1/8.
 
 **What remains.** More than 16 equally busy accounts: `TestExpectedFailure_TwentyEquallyBusySlotsBecomeHot`.
+No higher bound was attempted. It only moves the limit, because ever more equally busy accounts are a uniform overload. A bound of 64 needs four times the samples, which delays the detection of a single account as much.
 
 **Tests.** `TestDo_ServesOtherKeysBesideSeveralHotKeys`, `TestHotSlot_*`, and the credits of `test/conformance`.
