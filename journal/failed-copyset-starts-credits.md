@@ -25,8 +25,8 @@ Two runs without the pause shed none. With 4 GiB, one of two runs shed 51. Four 
 
 **Fix.** Both causes were narrower than they had seemed.
 
-- The refusals came from the home's budget of calls, and counted while the shard was not marked silent, which takes a timed-out call. A refused attempt is now no load if one of its shards has sent no vote for two ticks.
-  That is the criterion for an attempt that waits, so an overloaded shard that still votes counts as before.
+- The refusals came from the home's budget of calls, and counted while the shard was not marked silent, which takes a timed-out call. An attempt that is refused within two ticks
+  is now no load if one of its shards had sent no vote for four. An overloaded shard that still votes counts as before.
 - The memory belonged to *forwarded* requests. A client relays all its held calls at once, before the relay's router has found the leader silent, so the check at their start passed them all. They then kept
   the connection's share for 4.5 s or more, and its calls to healthy shards waited as long. The router now ends such a call after 1 s if its shard has no usable leader and its connection is short of memory.
 
@@ -40,6 +40,12 @@ The same setup on idle cores, with 1,000 of the other client's 8,000 writes/s as
 | The same with 10 s | None failed, 4.6 s | None failed, 0.6 s |
 
 A third change ignored a connection's wait for memory while most of its requests were forwarded or waited for a lock. With the second it changed nothing in five runs with timeouts from 0.7 to 3 s, and was removed.
+
+**A wrong first form** ignored every refusal after two ticks without a vote. A worker with long cycles has no votes for that long either, so credits came later: `transfer-hot` at 300,000/s had 117,000 to 248,000
+unknown outcomes in four of five runs, against 6,000 to 162,000 beside it. With the limit on the attempt's age, ten such pairs had 121,000 in all against 230,000.
+
+**Measurement.** On a host with a load average above 100, alternating runs differed by up to a third, mostly against the change, in the client's CPU time too. So both builds ran at once on the same eight cores.
+`payments` then had 97,000 to 120,000 writes/s against 97,000 to 122,000, and differed by at most 2.4% in each of five pairs.
 
 **Cost.** A forwarded write that has reached a leader which then stays silent for 1 s can end as unknown before its timeout, if its connection has over half of its share.
 

@@ -271,6 +271,16 @@ func (s *Shard) redirectTask(task *Task, expectedNodeID uint32) {
 	s.finishTask(task, NewRedirect(cmp.Or(s.GetLeaderNodeID(), expectedNodeID, s.GetCandidateNodeID())))
 }
 
+// isRefusedForFailedShard takes a refused task. The calls to a shard without votes fill their budget, so further attempts
+// are refused before their wait is long. Those are no lost load. A late refusal is, because a slow worker has no votes either.
+func (s *Shard) isRefusedForFailedShard(task *Task) bool {
+	t, tickMs := task.Transaction, consensus.TickInterval.Milliseconds()
+	return t != nil && t.Owner != nil && s.host.GetElapsedMilli()-task.ArrivedAt < longWaitTicks*tickMs &&
+		t.HasPartIn(func(shard uint32) bool {
+			return task.ArrivedAt-s.host.GetPeer(shard).VotedAt >= maxStallTickCount*tickMs
+		})
+}
+
 func (s *Shard) finishTask(task *Task, response *onelogv1.Response) {
 	task.LeaveQueues()
 	if task.Transaction != nil && s.leader != nil && s.leader.coordinator != nil && s.leader.coordinator.EndAttempt(task.Transaction, response) {
@@ -281,9 +291,7 @@ func (s *Shard) finishTask(task *Task, response *onelogv1.Response) {
 	}
 	s.releaseTask(task)
 	task.reportQueueDelay(response)
-	if t := task.Transaction; response.Error != nil && t != nil && t.Owner != nil && t.HasPartIn(s.hasStoppedVoting) {
-		// The calls to a shard without votes fill their budget, so further attempts are refused before their wait is long.
-		// Those are no lost load. An idle shard has no votes either, which only omits a few refusals.
+	if response.Error != nil && s.isRefusedForFailedShard(task) {
 		task.addWaitTicks(longWaitTicks)
 	}
 	switch {

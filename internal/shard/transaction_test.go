@@ -163,21 +163,23 @@ func TestTransaction_RemainsLoadWhileItsParticipantAnswersOtherCalls(t *testing.
 }
 
 func TestTransaction_ThatIsRefusedAtOnceIsLoadOnlyIfItsParticipantVotes(t *testing.T) {
-	for isVoting, expectedWaitCount := range map[bool]int{true: 0, false: 1} {
+	for name, test := range map[string]struct {
+		voteAgeMs, waitMs int64
+		expectedWaitCount int
+	}{"voting participant": {150, 0, 0}, "failed participant": {200, 0, 1}, "slow worker": {1000, 100, 0}} {
 		g, leader := newLedGroup(t)
 		g.submitOperation("in the memtable")
 		g.runUntilIdle(connectAll)
 		host, observer := g.hosts[1], &countingObserver{}
 		task, remote := &Task{Sink: observer}, &onelogv1.Operation{Type: request.Put, Key: []byte("in another shard")}
 		task.Initialize(1, 1000, &onelogv1.Request{Operations: append(newTestTask("new").Request.Operations, remote)})
-		if g.elapsedMilli += 200; isVoting {
-			host.peer.VotedAt = g.elapsedMilli
-		}
+		task.ArrivedAt, host.peer.VotedAt = g.elapsedMilli, g.elapsedMilli-test.voteAgeMs
 		leader.SubmitTask(task)
 		leader.StartTasks(testQuotaBytes)
+		g.elapsedMilli += test.waitMs
 		leader.ResumeCall(&host.calls[0], request.NewRefusal(0, request.NewRefusalError(request.ReasonWorkerLimit, "full budget")))
 		require.Equal(t, request.ReasonWorkerLimit, host.responsesByTask[task].GetError().GetReason())
-		require.Equal(t, expectedWaitCount, observer.waitCount)
+		require.Equal(t, test.expectedWaitCount, observer.waitCount, name)
 	}
 }
 
