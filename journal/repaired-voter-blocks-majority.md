@@ -29,7 +29,18 @@ and R's log has all its boots. That is the test of an intact replica, in one fun
 
 `TestRepairedReplica_WithAnAbsenceCompletesABareMajority` fails with the mutation `repair_ignores_absence`. The original script passed twice.
 
-## What remains
+## Truncated logs
 
-With an unreadable state, R still waits if the entries after its commit index are truncated, or exceed the bound before the first membership entry. `test/repro/repaired_voter_blocks_majority.py` now shows that case.
-A pair of a version and an index in the membership and in each absence would end it, except after changes by earlier releases. That was not built.
+With an unreadable state, R still waited if the entries after its commit index were truncated, or exceeded the bound before the first membership entry. An independent check by a model showed that with 50 MiB of missed writes.
+
+| Option | Result |
+|---|---|
+| A version and an index in the membership and in each absence | A shard would have none until its first change after the upgrade, and every status would carry them |
+| **The applied state lists the index from which its replica has had each version** | Chosen. A replica that has no such list begins one at its applied index |
+
+The list keeps the current version, the previous one, and those at which an absence begins. The marker stays if the installed state lists a sufficient version at or before R's commit index.
+R's entries up to there are the committed ones, so its log has that version. That is the conclusion of the reads above, and a later index than the true one only discards more markers.
+
+**Cost.** About ten bytes per listed version in each applied state, from format version 6 on. The reads remain for format version 5, and for a replica that has been down since before the upgrade, which can still wait.
+
+`TestRepairedReplica_BehindTruncatedLogsCompletesABareMajority` replaces the script, and fails with the mutation `repair_ignores_membership_starts`. `marker_outlives_later_membership_start` ignores R's commit index.

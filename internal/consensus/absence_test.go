@@ -97,6 +97,7 @@ func TestAbsence_IsNoEvidenceForAnOldCopyOfAReporter(t *testing.T) {
 func TestAbsence_IsNoEvidenceAcrossAChangeWithoutAPoll(t *testing.T) {
 	for _, unpolledNodeID := range []uint32{6, 7} {
 		g := newGroupWithDownNodes(t, 8, 5, 6, 7)
+		g.hosts[1].formatVersion = pendingPollFormatVersion - 1
 		for nodeID := uint32(8); nodeID > 5; nodeID-- {
 			isDelivered := func(m wire.Message) bool { return nodeID != unpolledNodeID || isNoSightingsResponse(m) }
 			g.removeVoter(nodeID, isDelivered)
@@ -109,6 +110,7 @@ func TestAbsence_IsNoEvidenceAcrossAChangeWithoutAPoll(t *testing.T) {
 // Node 4 could lose the removal in a restart, and then answer a comparison without it.
 func TestAbsence_TakesNoReportOfAVoterThatHasNotStoredTheChange(t *testing.T) {
 	g := newGroupWithDownNodes(t, 6, 5)
+	g.hosts[1].formatVersion = pendingPollFormatVersion - 1
 	g.hosts[4].isStalled = true
 	g.removeVoter(6, func(m wire.Message) bool { return m.From != 3 || isNoSightingsResponse(m) })
 	require.EqualValues(t, 2, g.hosts[4].replica.membership.Version)
@@ -117,6 +119,7 @@ func TestAbsence_TakesNoReportOfAVoterThatHasNotStoredTheChange(t *testing.T) {
 
 func TestAbsence_IsCollectedByTheNextLeaderAfterAPollWithoutReports(t *testing.T) {
 	g := newGroupWithDownNodes(t, 6, 5, 6)
+	g.hosts[1].formatVersion = pendingPollFormatVersion - 1
 	g.removeVoter(6, isNoSightingsResponse)
 	require.True(t, g.hosts[1].replica.GetStatus().IsChangingMembership)
 	g.tickLeader(1, stableTicks, isNoSightingsResponse)
@@ -133,6 +136,7 @@ func TestAbsence_RequiresReportsFromAMajority(t *testing.T) {
 		isAbsenceExpected         bool
 	}{{6, 2, false}, {6, 3, true}, {7, 3, false}, {7, 4, true}} {
 		g := newGroupWithDownNodes(t, test.voterCount, 5, test.voterCount)
+		g.hosts[1].formatVersion = pendingPollFormatVersion - 1
 		isDelivered := func(m wire.Message) bool { return m.From <= uint64(test.reporterCount) || isNoSightingsResponse(m) }
 		g.removeVoter(test.voterCount, isDelivered)
 		g.tickLeader(1, stableTicks, isDelivered)
@@ -158,6 +162,7 @@ func TestAbsence_IsNotRecordedIfAllVotersHaveStoredTheChange(t *testing.T) {
 
 func TestMarker_WithoutEvidenceIsAWaitThatTrustDiskEnds(t *testing.T) {
 	g := newGroupWithDownNodes(t, 6, 5, 6)
+	g.hosts[1].formatVersion = pendingPollFormatVersion - 1
 	g.removeVoter(6, isNoSightingsResponse)
 	r := g.restartWithMarker(len(g.hosts[5].records))
 	for tickCount := range stableTicks {

@@ -62,8 +62,8 @@ func (g *Group) startComparison(fenceTerm uint64) {
 	if previous := g.activation.comparison; previous != nil {
 		c.memberships = previous.memberships
 	}
-	c.mergeMemberships(g.listMemberships())
 	g.activation.comparison = c
+	g.recordMemberships(g.listMemberships())
 }
 
 // listMemberships returns the applied membership, and those of the entries after it.
@@ -80,6 +80,14 @@ func (g *Group) listMemberships() []*nodev1.Membership {
 		}
 	}
 	return memberships
+}
+
+// recordMemberships gives the comparison one replica's result of listMemberships.
+func (g *Group) recordMemberships(listed []*nodev1.Membership) {
+	for _, membership := range listed {
+		g.acceptAbsence(membership)
+	}
+	g.activation.comparison.mergeMemberships(listed)
 }
 
 // mergeMemberships adds one replica's result of listMemberships.
@@ -273,10 +281,7 @@ func (g *Group) recordAnswer(link Link, m *wire.Message) {
 		}
 		memberships = append(memberships, membership)
 	}
-	for _, membership := range memberships {
-		g.acceptAbsence(membership)
-	}
-	c.mergeMemberships(memberships)
+	g.recordMemberships(memberships)
 	c.answers[m.From] = answer{
 		nodeID: link.GetNodeID(), term: m.Term, end: logEnd{m.LogTerm, m.Index}, isLeader: m.Reject, membershipVersion: memberships[0].Version,
 		tailLoss: logstore.TailLoss(min(m.RejectHint, uint64(logstore.TailLossCertain))),

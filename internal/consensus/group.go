@@ -76,8 +76,9 @@ type Group struct {
 	isApplicable bool
 
 	appliedIndex, appliedTerm uint64
-	// termStarts is immutable: see AppendTermStart.
-	termStarts []*nodev1.TermStart
+	// termStarts and membershipStarts are immutable: see AppendTermStart.
+	termStarts       []*nodev1.TermStart
+	membershipStarts []*nodev1.MembershipStart
 	// appliedBytes is the running total of the log bytes that were applied.
 	appliedBytes uint64
 
@@ -131,6 +132,7 @@ func (g *Group) Initialize(config Config, host Host, machine StateMachine, scrat
 	// A random start keeps a response to an earlier process from matching.
 	g.reads.sequence = host.GetRandom() >> 24
 	g.setMembership(config.Applied.Membership)
+	g.membershipStarts = appendMembershipStart(config.Applied.MembershipStarts, g.membership, g.appliedIndex)
 }
 
 // RecoverEntry replays the next entry of the log. It does not keep data.
@@ -248,7 +250,9 @@ func (g *Group) NeedsSnapshot(index, term uint64) bool {
 // ExportPosition sets the fields of applied that describe the replica at its applied index.
 func (g *Group) ExportPosition(applied *nodev1.AppliedState) {
 	applied.Index, applied.Term, applied.Membership, applied.ReplicaId = g.appliedIndex, g.appliedTerm, g.membership, g.id
-	applied.TermStarts = g.termStarts
+	if applied.TermStarts = g.termStarts; g.host.GetFormatVersion() >= membershipStartFormatVersion {
+		applied.MembershipStarts = g.membershipStarts
+	}
 }
 
 // GetStatus returns the fields of the status that the replica knows.

@@ -53,6 +53,8 @@ type testHost struct {
 	isThrottled, isFull bool
 	// logRoom is unlimited if 0.
 	logRoom int64
+	// formatVersion is the current one if 0.
+	formatVersion uint32
 	// records[:durableCount] survive a power loss.
 	records      []logRecord
 	durableCount int
@@ -103,7 +105,7 @@ func (l testLink) IsQueueFull() bool        { return l.group.hasFullLinks }
 func (l testLink) IsSuspect() bool          { return false }
 
 func (h *testHost) GetRandom() uint64        { return h.group.random.Uint64() }
-func (h *testHost) GetFormatVersion() uint32 { return format.CurrentVersion }
+func (h *testHost) GetFormatVersion() uint32 { return cmp.Or(h.formatVersion, format.CurrentVersion) }
 func (h *testHost) IsLightlyLoaded() bool    { return false }
 
 func (h *testHost) IsUnfit() bool                     { return false }

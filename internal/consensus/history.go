@@ -57,6 +57,9 @@ func AdvancePosition(position *nodev1.AppliedState, entry *raftpb.Entry) (err er
 	}
 	if position.Index, position.Term = entry.GetIndex(), entry.GetTerm(); entry.GetType() != raftpb.EntryNormal {
 		_, position.Membership, err = DecodeMembershipChange(entry.Data)
+		if err == nil && len(position.MembershipStarts) > 0 {
+			position.MembershipStarts = appendMembershipStart(position.MembershipStarts, position.Membership, position.Index)
+		}
 	}
 	return err
 }

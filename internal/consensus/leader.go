@@ -31,6 +31,7 @@ type leadership struct {
 	changeEndIndex uint64
 	// poll is not nil while the change waits for the voters' sightings.
 	poll *sightingPoll
+	hold commitHold
 	// firstCommit is the commit index that a majority stores with the term's first entry.
 	firstCommit uint64
 	transfer    transfer
@@ -56,6 +57,7 @@ func (g *Group) beginLeadership() {
 	// The faster followers commit entries before the slower ones have answered the first probe.
 	g.log.retainTicks = max(g.log.retainTicks, retryTicks)
 	g.appendEntry(raftpb.EntryNormal, nil)
+	g.startPendingPoll()
 	g.machine.BeginLeadership()
 	g.host.RecordElection(g.election.transferTerm == g.term)
 	g.logger.Debug("became leader", "shard", g.shard, "term", g.term)

@@ -233,6 +233,7 @@ func (g *Group) ChangeMembership(request *nodev1.ChangeMembershipRequest, replic
 	}
 	g.leader.finishChange = finish
 	g.appendEntry(raftpb.EntryConfChange, data)
+	g.startPendingPoll()
 	return nil
 }
 
@@ -314,6 +315,7 @@ func (g *Group) applyMembershipChange(data []byte) error {
 		return err
 	}
 	g.setMembership(membership)
+	g.membershipStarts = appendMembershipStart(g.membershipStarts, membership, g.appliedIndex)
 	switch {
 	case g.library != nil:
 		g.library.ApplyConfChange(change)

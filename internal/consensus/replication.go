@@ -183,7 +183,9 @@ func (g *Group) recordAcknowledgement(from *member, index uint64) {
 // commitEntries commits and applies what a majority has stored. As Raft requires, it
 // counts replicas only for an entry of the leader's term.
 func (g *Group) commitEntries() {
-	g.leader.mayCommit = false
+	if g.leader.mayCommit = false; g.leader.getHeldIndex() != 0 {
+		g.requestSightings()
+	}
 	commit := max(g.hardState.Commit, g.leader.firstIndex-1)
 	previous := commit
 	for index := range g.members {
@@ -191,7 +193,7 @@ func (g *Group) commitEntries() {
 			commit = match
 		}
 	}
-	if commit > previous {
+	if commit = g.leader.hold.limitCommit(commit); commit > previous {
 		// The commit index is stored with the next append.
 		g.hardState.Commit = commit
 		g.ApplyCommitted()

@@ -38,7 +38,7 @@ func NewReplayer(initial *nodev1.AppliedState, advancePosition PositionFunc) (*R
 
 func copyPosition(target, source *nodev1.AppliedState) {
 	target.Index, target.Term, target.TermStarts = source.Index, source.Term, source.TermStarts
-	target.Membership, target.ReplicaId = source.Membership, source.ReplicaId
+	target.Membership, target.MembershipStarts, target.ReplicaId = source.Membership, source.MembershipStarts, source.ReplicaId
 }
 
 // GetIndex returns the index of the last applied entry.

@@ -21,7 +21,7 @@ func (s *Shard) ExportLogTail() (*nodev1.AppliedState, []*memtable.Table, error)
 	exported, tail, err := s.exportEntries(s.GetUnappliedEntries())
 	if err == nil {
 		// The copy belongs to no replica, and its last terms may never have committed.
-		exported.Membership, exported.ReplicaId, exported.TermStarts = s.GetMembership(), 0, nil
+		exported.Membership, exported.ReplicaId, exported.TermStarts, exported.MembershipStarts = s.GetMembership(), 0, nil, nil
 	}
 	return exported, tail, err
 }

@@ -66,7 +66,7 @@ func TestChecksummedMessages_HaveNoMapField(t *testing.T) {
 
 func TestSelectReplicatedState_KeepsEveryFieldThatIsNotListedAsLocal(t *testing.T) {
 	localNames := []protoreflect.Name{
-		"replica_id", "rewind_bound", "term_starts", "first_expiry_ms", "last_expiry_ms", "last_inherited_expiry_ms",
+		"replica_id", "rewind_bound", "term_starts", "membership_starts", "first_expiry_ms", "last_expiry_ms", "last_inherited_expiry_ms",
 		"is_unmodified_copy", "last_write_term", "last_write_index",
 	}
 	for _, field := range listFields((&nodev1.AppliedState{}).ProtoReflect().Descriptor()) {

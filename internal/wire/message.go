@@ -45,8 +45,9 @@ const KindCampaign MessageKind = 104
 // The messages that give a replica evidence of the membership changes that it has missed.
 const (
 	// KindSightings asks a voter which boots of the other members it has seen. Index is the leader's membership version.
+	// Commit is the first index whose commit waits for the answers, or 0.
 	KindSightings MessageKind = 105 + iota
-	// KindSightingsResponse repeats Term and Index. Context is an Absence with only the sightings.
+	// KindSightingsResponse repeats Term, Index and Commit. Context is an Absence with only the sightings.
 	KindSightingsResponse
 )
 

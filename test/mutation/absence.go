@@ -23,7 +23,7 @@ var absenceMutations = []mutation{
 	},
 	{
 		name:         "absence_across_unpolled_change",
-		replacements: []replacement{{absenceFile, " && g.membership.PolledVersion == previousVersion", ""}},
+		replacements: []replacement{{absenceFile, " && polled.PolledVersion >= previousVersion", ""}},
 		tests:        []testName{{"internal/consensus", "TestAbsence_IsNoEvidenceAcrossAChangeWithoutAPoll"}},
 	},
 	{
@@ -43,8 +43,33 @@ var absenceMutations = []mutation{
 	},
 	{
 		name:         "absence_despite_stored_change",
-		replacements: []replacement{{absenceFile, " && !g.hasStoredChange(other)", ""}},
+		replacements: []replacement{{absenceFile, "!g.hasStoredChange(other) && ", ""}},
 		tests:        []testName{{"internal/consensus", "TestAbsence_IsNotRecordedIfAllVotersHaveStoredTheChange"}},
+	},
+	{
+		name:         "change_commits_without_poll",
+		replacements: []replacement{{"internal/consensus/membership.go", "g.startPendingPoll()", ""}},
+		tests:        []testName{{"internal/testkit/sim", "TestMissedPromotion_BlocksNoMajorityAtItsCommit"}},
+	},
+	{
+		name:         "successor_commits_without_poll",
+		replacements: []replacement{{"internal/consensus/leader.go", "g.startPendingPoll()", ""}},
+		tests:        []testName{{"internal/consensus", "TestPendingPoll_IsMadeByTheNextLeader"}},
+	},
+	{
+		name:         "pending_poll_before_its_sync",
+		replacements: []replacement{{absenceFile, "max(g.leader.changeEndIndex, g.leader.getHeldIndex())", "g.leader.changeEndIndex"}},
+		tests:        []testName{{"internal/consensus", "TestPendingPoll_NeedsAMajorityOfThePreviousVotersThatHasStoredTheChange"}},
+	},
+	{
+		name:         "pending_poll_takes_earlier_report",
+		replacements: []replacement{{absenceFile, " && m.Commit == g.leader.getHeldIndex()", ""}},
+		tests:        []testName{{"internal/consensus", "TestPendingPoll_TakesNoReportOfAnEarlierPoll"}},
+	},
+	{
+		name:         "pending_poll_omits_sightings",
+		replacements: []replacement{{absenceFile, "seen.ReplicaId == replicaID && ", "seen.ReplicaId == replicaID && p.pending == nil && "}},
+		tests:        []testName{{"internal/testkit/sim", "TestMissedPromotion_GivesNoVoteWithTheMarkerOfAnEarlierMachineAtItsCommit"}},
 	},
 	{
 		name:         "trust_disk_before_handshake_timeout",

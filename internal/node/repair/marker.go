@@ -24,6 +24,10 @@ func (s *Service) keepsMarker(ctx context.Context, shard uint32, state *nodev1.A
 	}
 	// A later local entry may differ from the committed one.
 	firstIndex := max(stored.TruncatedIndex, min(stored.HardState.Commit, stored.LastIndex)) + 1
+	if consensus.GetMinMembershipVersion(state, firstIndex-1) >= requiredVersion {
+		return true
+	}
+	// The state has no starts below format version 6, and none from before its replica's first start at that version.
 	ctx, cancel := context.WithTimeout(ctx, transfer.ProgressTimeout)
 	defer cancel()
 	return firstIndex <= state.Index && slices.ContainsFunc(state.Membership.Members, func(member *nodev1.Member) bool {

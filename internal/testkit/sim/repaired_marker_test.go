@@ -108,3 +108,29 @@ func TestRepairedReplica_WithAnAbsenceCompletesABareMajority(t *testing.T) {
 		})
 	}
 }
+
+func TestRepairedReplica_BehindTruncatedLogsCompletesABareMajority(t *testing.T) {
+	for name, missesRebuild := range map[string]bool{"missed_writes": false, "missed_rebuild": true} {
+		t.Run(name, func(t *testing.T) {
+			options := newDamageOptions()
+			options.shardCount = 1
+			runScenario(t, options, func(s *simulation, _ *simNode, followers []*simNode) {
+				records, damaged := s.storeRecords(testedShard), followers[0]
+				s.stopWorkload()
+				s.rebuildNode(followers[2])
+				s.waitUntilBalanced()
+				s.putRecord(testedShard, storedKeyCount)
+				time.Sleep(time.Second)
+				damaged.crashProcess(simdisk.ProcessCrash)
+				if s.writeLogBytes(3*options.retentionBudget, s.getOtherNodes(damaged)...); missesRebuild {
+					s.rebuildNode(followers[1])
+				}
+				s.crashNodes(simdisk.ProcessCrash, followers[2], followers[3])
+				damaged.flipBitInStates(testedShard)
+				damaged.startProcess()
+				s.requireRecords(records)
+				damaged.requireCounterAtLeast(repairCounter, 1)
+			})
+		})
+	}
+}

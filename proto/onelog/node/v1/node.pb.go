@@ -135,7 +135,7 @@ func (x ReplicaStatus_WriteRefusal) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaStatus_WriteRefusal.Descriptor instead.
 func (ReplicaStatus_WriteRefusal) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26, 0}
 }
 
 type NodeStatus_State int32
@@ -194,7 +194,7 @@ func (x NodeStatus_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use NodeStatus_State.Descriptor instead.
 func (NodeStatus_State) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type ChangeMembershipRequest_Action int32
@@ -250,7 +250,7 @@ func (x ChangeMembershipRequest_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ChangeMembershipRequest_Action.Descriptor instead.
 func (ChangeMembershipRequest_Action) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30, 0}
 }
 
 // The steps of one stream are in this order.
@@ -305,7 +305,7 @@ func (x CutRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CutRequest_Step.Descriptor instead.
 func (CutRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41, 0}
 }
 
 type Empty struct {
@@ -1682,9 +1682,12 @@ type AppliedState struct {
 	// Absent unless something is suspended. Format version 5.
 	Suspension *Suspension `protobuf:"bytes,102,opt,name=suspension,proto3" json:"suspension,omitempty"`
 	// Those of the erasures that have an idempotency key. Format version 6.
-	ErasureKeys   []*ErasureKey `protobuf:"bytes,120,rep,name=erasure_keys,json=erasureKeys,proto3" json:"erasure_keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ErasureKeys []*ErasureKey `protobuf:"bytes,120,rep,name=erasure_keys,json=erasureKeys,proto3" json:"erasure_keys,omitempty"`
+	// Those of the membership's version, of the previous one and of the absences' first ones, in ascending
+	// order. Any may be missing, and no checksum of replicas covers them. Format version 6.
+	MembershipStarts []*MembershipStart `protobuf:"bytes,125,rep,name=membership_starts,json=membershipStarts,proto3" json:"membership_starts,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AppliedState) Reset() {
@@ -1899,6 +1902,13 @@ func (x *AppliedState) GetErasureKeys() []*ErasureKey {
 	return nil
 }
 
+func (x *AppliedState) GetMembershipStarts() []*MembershipStart {
+	if x != nil {
+		return x.MembershipStarts
+	}
+	return nil
+}
+
 type ErasureKey struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	PartitionKey   []byte                 `protobuf:"bytes,1,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
@@ -2059,6 +2069,59 @@ func (x *TermStart) GetTerm() uint64 {
 	return 0
 }
 
+// MembershipStart says that the committed entries up to index give the membership at least this version.
+type MembershipStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Index         uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MembershipStart) Reset() {
+	*x = MembershipStart{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MembershipStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MembershipStart) ProtoMessage() {}
+
+func (x *MembershipStart) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MembershipStart.ProtoReflect.Descriptor instead.
+func (*MembershipStart) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *MembershipStart) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *MembershipStart) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 // Rewind records that shard time was set back. A record stays expired if its
 // version is at most last_version and it expires by time_ms.
 type Rewind struct {
@@ -2071,7 +2134,7 @@ type Rewind struct {
 
 func (x *Rewind) Reset() {
 	*x = Rewind{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2083,7 +2146,7 @@ func (x *Rewind) String() string {
 func (*Rewind) ProtoMessage() {}
 
 func (x *Rewind) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[21]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2096,7 +2159,7 @@ func (x *Rewind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rewind.ProtoReflect.Descriptor instead.
 func (*Rewind) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{21}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Rewind) GetTimeMs() uint64 {
@@ -2126,7 +2189,7 @@ type ImportFence struct {
 
 func (x *ImportFence) Reset() {
 	*x = ImportFence{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2201,7 @@ func (x *ImportFence) String() string {
 func (*ImportFence) ProtoMessage() {}
 
 func (x *ImportFence) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[22]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2214,7 @@ func (x *ImportFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportFence.ProtoReflect.Descriptor instead.
 func (*ImportFence) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{22}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ImportFence) GetVersion() uint64 {
@@ -2181,7 +2244,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2256,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[23]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2269,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{23}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Identity) GetClusterId() uint64 {
@@ -2251,7 +2314,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2326,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[24]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2339,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{24}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetStatusRequest) GetOmitReplicas() bool {
@@ -2369,7 +2432,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2444,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[25]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2457,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{25}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReplicaStatus) GetShardId() uint32 {
@@ -2735,7 +2798,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2747,7 +2810,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[26]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2760,7 +2823,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{26}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *NodeStatus) GetState() NodeStatus_State {
@@ -3069,7 +3132,7 @@ type Load struct {
 
 func (x *Load) Reset() {
 	*x = Load{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3081,7 +3144,7 @@ func (x *Load) String() string {
 func (*Load) ProtoMessage() {}
 
 func (x *Load) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[27]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3094,7 +3157,7 @@ func (x *Load) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Load.ProtoReflect.Descriptor instead.
 func (*Load) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{27}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Load) GetElapsedNs() uint64 {
@@ -3218,7 +3281,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3230,7 +3293,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[28]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3243,7 +3306,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{28}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *JoinRequest) GetTopology() *Topology {
@@ -3291,7 +3354,7 @@ type ChangeMembershipRequest struct {
 
 func (x *ChangeMembershipRequest) Reset() {
 	*x = ChangeMembershipRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3366,7 @@ func (x *ChangeMembershipRequest) String() string {
 func (*ChangeMembershipRequest) ProtoMessage() {}
 
 func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[29]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3379,7 @@ func (x *ChangeMembershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeMembershipRequest.ProtoReflect.Descriptor instead.
 func (*ChangeMembershipRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{29}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ChangeMembershipRequest) GetShardId() uint32 {
@@ -3371,7 +3434,7 @@ type TransferLeadershipRequest struct {
 
 func (x *TransferLeadershipRequest) Reset() {
 	*x = TransferLeadershipRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3383,7 +3446,7 @@ func (x *TransferLeadershipRequest) String() string {
 func (*TransferLeadershipRequest) ProtoMessage() {}
 
 func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[30]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3396,7 +3459,7 @@ func (x *TransferLeadershipRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeadershipRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeadershipRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{30}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *TransferLeadershipRequest) GetShardId() uint32 {
@@ -3426,7 +3489,7 @@ type EraseReplicaRequest struct {
 
 func (x *EraseReplicaRequest) Reset() {
 	*x = EraseReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3438,7 +3501,7 @@ func (x *EraseReplicaRequest) String() string {
 func (*EraseReplicaRequest) ProtoMessage() {}
 
 func (x *EraseReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[31]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3451,7 +3514,7 @@ func (x *EraseReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseReplicaRequest.ProtoReflect.Descriptor instead.
 func (*EraseReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{31}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *EraseReplicaRequest) GetShardId() uint32 {
@@ -3486,7 +3549,7 @@ type EraseStoreRequest struct {
 
 func (x *EraseStoreRequest) Reset() {
 	*x = EraseStoreRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3498,7 +3561,7 @@ func (x *EraseStoreRequest) String() string {
 func (*EraseStoreRequest) ProtoMessage() {}
 
 func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[32]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3511,7 +3574,7 @@ func (x *EraseStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EraseStoreRequest.ProtoReflect.Descriptor instead.
 func (*EraseStoreRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{32}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *EraseStoreRequest) GetStoreId() uint64 {
@@ -3538,7 +3601,7 @@ type TrustDiskRequest struct {
 
 func (x *TrustDiskRequest) Reset() {
 	*x = TrustDiskRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3550,7 +3613,7 @@ func (x *TrustDiskRequest) String() string {
 func (*TrustDiskRequest) ProtoMessage() {}
 
 func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[33]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3563,7 +3626,7 @@ func (x *TrustDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrustDiskRequest.ProtoReflect.Descriptor instead.
 func (*TrustDiskRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{33}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *TrustDiskRequest) GetStoreId() uint64 {
@@ -3590,7 +3653,7 @@ type BeginRecoveryRequest struct {
 
 func (x *BeginRecoveryRequest) Reset() {
 	*x = BeginRecoveryRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +3665,7 @@ func (x *BeginRecoveryRequest) String() string {
 func (*BeginRecoveryRequest) ProtoMessage() {}
 
 func (x *BeginRecoveryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[34]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +3678,7 @@ func (x *BeginRecoveryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginRecoveryRequest.ProtoReflect.Descriptor instead.
 func (*BeginRecoveryRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{34}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BeginRecoveryRequest) GetStoreId() uint64 {
@@ -3645,7 +3708,7 @@ type RecoveryCondition struct {
 
 func (x *RecoveryCondition) Reset() {
 	*x = RecoveryCondition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3657,7 +3720,7 @@ func (x *RecoveryCondition) String() string {
 func (*RecoveryCondition) ProtoMessage() {}
 
 func (x *RecoveryCondition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[35]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3670,7 +3733,7 @@ func (x *RecoveryCondition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryCondition.ProtoReflect.Descriptor instead.
 func (*RecoveryCondition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{35}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RecoveryCondition) GetRecoveryId() uint64 {
@@ -3698,7 +3761,7 @@ type ReplicaPosition struct {
 
 func (x *ReplicaPosition) Reset() {
 	*x = ReplicaPosition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3710,7 +3773,7 @@ func (x *ReplicaPosition) String() string {
 func (*ReplicaPosition) ProtoMessage() {}
 
 func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[36]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3723,7 +3786,7 @@ func (x *ReplicaPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaPosition.ProtoReflect.Descriptor instead.
 func (*ReplicaPosition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{36}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReplicaPosition) GetReplicaId() uint64 {
@@ -3757,7 +3820,7 @@ type SetRecoveryTopologyRequest struct {
 
 func (x *SetRecoveryTopologyRequest) Reset() {
 	*x = SetRecoveryTopologyRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3769,7 +3832,7 @@ func (x *SetRecoveryTopologyRequest) String() string {
 func (*SetRecoveryTopologyRequest) ProtoMessage() {}
 
 func (x *SetRecoveryTopologyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[37]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3782,7 +3845,7 @@ func (x *SetRecoveryTopologyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRecoveryTopologyRequest.ProtoReflect.Descriptor instead.
 func (*SetRecoveryTopologyRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{37}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *SetRecoveryTopologyRequest) GetCondition() *RecoveryCondition {
@@ -3813,7 +3876,7 @@ type ShardRequest struct {
 
 func (x *ShardRequest) Reset() {
 	*x = ShardRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3825,7 +3888,7 @@ func (x *ShardRequest) String() string {
 func (*ShardRequest) ProtoMessage() {}
 
 func (x *ShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[38]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3838,7 +3901,7 @@ func (x *ShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardRequest.ProtoReflect.Descriptor instead.
 func (*ShardRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{38}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ShardRequest) GetShardId() uint32 {
@@ -3877,7 +3940,7 @@ type RetainLogRequest struct {
 
 func (x *RetainLogRequest) Reset() {
 	*x = RetainLogRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3889,7 +3952,7 @@ func (x *RetainLogRequest) String() string {
 func (*RetainLogRequest) ProtoMessage() {}
 
 func (x *RetainLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[39]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3902,7 +3965,7 @@ func (x *RetainLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainLogRequest.ProtoReflect.Descriptor instead.
 func (*RetainLogRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{39}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RetainLogRequest) GetClusterId() uint64 {
@@ -3946,7 +4009,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3958,7 +4021,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3971,7 +4034,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *CutRequest) GetClusterId() uint64 {
@@ -4017,7 +4080,7 @@ type CutResponse struct {
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4029,7 +4092,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4042,7 +4105,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CutResponse) GetPositions() []*CutPosition {
@@ -4086,7 +4149,7 @@ type CutPosition struct {
 
 func (x *CutPosition) Reset() {
 	*x = CutPosition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4098,7 +4161,7 @@ func (x *CutPosition) String() string {
 func (*CutPosition) ProtoMessage() {}
 
 func (x *CutPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4111,7 +4174,7 @@ func (x *CutPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutPosition.ProtoReflect.Descriptor instead.
 func (*CutPosition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CutPosition) GetShardId() uint32 {
@@ -4162,7 +4225,7 @@ type SnapshotTarget struct {
 
 func (x *SnapshotTarget) Reset() {
 	*x = SnapshotTarget{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4174,7 +4237,7 @@ func (x *SnapshotTarget) String() string {
 func (*SnapshotTarget) ProtoMessage() {}
 
 func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4187,7 +4250,7 @@ func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTarget.ProtoReflect.Descriptor instead.
 func (*SnapshotTarget) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SnapshotTarget) GetClusterId() uint64 {
@@ -4256,7 +4319,7 @@ type InstallProgress struct {
 
 func (x *InstallProgress) Reset() {
 	*x = InstallProgress{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4268,7 +4331,7 @@ func (x *InstallProgress) String() string {
 func (*InstallProgress) ProtoMessage() {}
 
 func (x *InstallProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4281,7 +4344,7 @@ func (x *InstallProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallProgress.ProtoReflect.Descriptor instead.
 func (*InstallProgress) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *InstallProgress) GetIsPulling() bool {
@@ -4305,7 +4368,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4317,7 +4380,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4330,7 +4393,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{45}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ReplicaRequest) GetClusterId() uint64 {
@@ -4383,7 +4446,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4395,7 +4458,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4408,7 +4471,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{46}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *Repair) GetLastKey() []byte {
@@ -4449,7 +4512,7 @@ type RepairPage struct {
 
 func (x *RepairPage) Reset() {
 	*x = RepairPage{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4461,7 +4524,7 @@ func (x *RepairPage) String() string {
 func (*RepairPage) ProtoMessage() {}
 
 func (x *RepairPage) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4474,7 +4537,7 @@ func (x *RepairPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage.ProtoReflect.Descriptor instead.
 func (*RepairPage) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{47}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RepairPage) GetState() *AppliedState {
@@ -4525,7 +4588,7 @@ type EntryBatch struct {
 
 func (x *EntryBatch) Reset() {
 	*x = EntryBatch{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4537,7 +4600,7 @@ func (x *EntryBatch) String() string {
 func (*EntryBatch) ProtoMessage() {}
 
 func (x *EntryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4550,7 +4613,7 @@ func (x *EntryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
 func (*EntryBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{48}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *EntryBatch) GetFirstIndex() uint64 {
@@ -4590,7 +4653,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4602,7 +4665,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4615,7 +4678,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{49}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SnapshotChunk) GetTarget() *SnapshotTarget {
@@ -4665,7 +4728,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[50]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4677,7 +4740,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[50]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4690,7 +4753,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{50}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *GetChecksumRequest) GetShardId() uint32 {
@@ -4725,7 +4788,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[51]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4737,7 +4800,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[51]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4750,7 +4813,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{51}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *Checksum) GetIndex() uint64 {
@@ -4784,7 +4847,7 @@ type AcceptWallClockRequest struct {
 
 func (x *AcceptWallClockRequest) Reset() {
 	*x = AcceptWallClockRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[52]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4796,7 +4859,7 @@ func (x *AcceptWallClockRequest) String() string {
 func (*AcceptWallClockRequest) ProtoMessage() {}
 
 func (x *AcceptWallClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[52]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4809,7 +4872,7 @@ func (x *AcceptWallClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptWallClockRequest.ProtoReflect.Descriptor instead.
 func (*AcceptWallClockRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{52}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *AcceptWallClockRequest) GetEndsEarlyTtls() bool {
@@ -4833,7 +4896,7 @@ type RepairPage_Entry struct {
 
 func (x *RepairPage_Entry) Reset() {
 	*x = RepairPage_Entry{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[60]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4845,7 +4908,7 @@ func (x *RepairPage_Entry) String() string {
 func (*RepairPage_Entry) ProtoMessage() {}
 
 func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[60]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4858,7 +4921,7 @@ func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage_Entry.ProtoReflect.Descriptor instead.
 func (*RepairPage_Entry) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{47, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{48, 0}
 }
 
 func (x *RepairPage_Entry) GetKey() []byte {
@@ -4895,7 +4958,7 @@ type RepairPage_Gap struct {
 
 func (x *RepairPage_Gap) Reset() {
 	*x = RepairPage_Gap{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[61]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4907,7 +4970,7 @@ func (x *RepairPage_Gap) String() string {
 func (*RepairPage_Gap) ProtoMessage() {}
 
 func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[61]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4920,7 +4983,7 @@ func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage_Gap.ProtoReflect.Descriptor instead.
 func (*RepairPage_Gap) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{47, 1}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{48, 1}
 }
 
 func (x *RepairPage_Gap) GetFirstKey() []byte {
@@ -5085,7 +5148,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x0eRecoveryOrigin\x12-\n" +
 	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x12!\n" +
 	"\fhistory_term\x18\x03 \x01(\x04R\vhistoryTerm\x12#\n" +
-	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xa8\t\n" +
+	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xf6\t\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +
@@ -5119,7 +5182,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\n" +
 	"suspension\x18f \x01(\v2\x1a.onelog.node.v1.SuspensionR\n" +
 	"suspension\x12=\n" +
-	"\ferasure_keys\x18x \x03(\v2\x1a.onelog.node.v1.ErasureKeyR\verasureKeysJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"Z\n" +
+	"\ferasure_keys\x18x \x03(\v2\x1a.onelog.node.v1.ErasureKeyR\verasureKeys\x12L\n" +
+	"\x11membership_starts\x18} \x03(\v2\x1f.onelog.node.v1.MembershipStartR\x10membershipStartsJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"Z\n" +
 	"\n" +
 	"ErasureKey\x12#\n" +
 	"\rpartition_key\x18\x01 \x01(\fR\fpartitionKey\x12'\n" +
@@ -5130,7 +5194,10 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x10retention_end_ms\x18\x02 \x01(\x04R\x0eretentionEndMs\"5\n" +
 	"\tTermStart\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04term\x18\x02 \x01(\x04R\x04term\"D\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\"A\n" +
+	"\x0fMembershipStart\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"D\n" +
 	"\x06Rewind\x12\x17\n" +
 	"\atime_ms\x18\x01 \x01(\x04R\x06timeMs\x12!\n" +
 	"\flast_version\x18\x02 \x01(\x04R\vlastVersion\"D\n" +
@@ -5489,7 +5556,7 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(ReplicaStatus_WriteRefusal)(0),     // 1: onelog.node.v1.ReplicaStatus.WriteRefusal
@@ -5517,62 +5584,63 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*ErasureKey)(nil),                  // 23: onelog.node.v1.ErasureKey
 	(*GraceBound)(nil),                  // 24: onelog.node.v1.GraceBound
 	(*TermStart)(nil),                   // 25: onelog.node.v1.TermStart
-	(*Rewind)(nil),                      // 26: onelog.node.v1.Rewind
-	(*ImportFence)(nil),                 // 27: onelog.node.v1.ImportFence
-	(*Identity)(nil),                    // 28: onelog.node.v1.Identity
-	(*GetStatusRequest)(nil),            // 29: onelog.node.v1.GetStatusRequest
-	(*ReplicaStatus)(nil),               // 30: onelog.node.v1.ReplicaStatus
-	(*NodeStatus)(nil),                  // 31: onelog.node.v1.NodeStatus
-	(*Load)(nil),                        // 32: onelog.node.v1.Load
-	(*JoinRequest)(nil),                 // 33: onelog.node.v1.JoinRequest
-	(*ChangeMembershipRequest)(nil),     // 34: onelog.node.v1.ChangeMembershipRequest
-	(*TransferLeadershipRequest)(nil),   // 35: onelog.node.v1.TransferLeadershipRequest
-	(*EraseReplicaRequest)(nil),         // 36: onelog.node.v1.EraseReplicaRequest
-	(*EraseStoreRequest)(nil),           // 37: onelog.node.v1.EraseStoreRequest
-	(*TrustDiskRequest)(nil),            // 38: onelog.node.v1.TrustDiskRequest
-	(*BeginRecoveryRequest)(nil),        // 39: onelog.node.v1.BeginRecoveryRequest
-	(*RecoveryCondition)(nil),           // 40: onelog.node.v1.RecoveryCondition
-	(*ReplicaPosition)(nil),             // 41: onelog.node.v1.ReplicaPosition
-	(*SetRecoveryTopologyRequest)(nil),  // 42: onelog.node.v1.SetRecoveryTopologyRequest
-	(*ShardRequest)(nil),                // 43: onelog.node.v1.ShardRequest
-	(*RetainLogRequest)(nil),            // 44: onelog.node.v1.RetainLogRequest
-	(*CutRequest)(nil),                  // 45: onelog.node.v1.CutRequest
-	(*CutResponse)(nil),                 // 46: onelog.node.v1.CutResponse
-	(*CutPosition)(nil),                 // 47: onelog.node.v1.CutPosition
-	(*SnapshotTarget)(nil),              // 48: onelog.node.v1.SnapshotTarget
-	(*InstallProgress)(nil),             // 49: onelog.node.v1.InstallProgress
-	(*ReplicaRequest)(nil),              // 50: onelog.node.v1.ReplicaRequest
-	(*Repair)(nil),                      // 51: onelog.node.v1.Repair
-	(*RepairPage)(nil),                  // 52: onelog.node.v1.RepairPage
-	(*EntryBatch)(nil),                  // 53: onelog.node.v1.EntryBatch
-	(*SnapshotChunk)(nil),               // 54: onelog.node.v1.SnapshotChunk
-	(*GetChecksumRequest)(nil),          // 55: onelog.node.v1.GetChecksumRequest
-	(*Checksum)(nil),                    // 56: onelog.node.v1.Checksum
-	(*AcceptWallClockRequest)(nil),      // 57: onelog.node.v1.AcceptWallClockRequest
-	nil,                                 // 58: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
-	nil,                                 // 59: onelog.node.v1.Topology.RetainingNodesEntry
-	nil,                                 // 60: onelog.node.v1.Topology.HistoryConflictsEntry
-	nil,                                 // 61: onelog.node.v1.NodeStatus.CountersEntry
-	nil,                                 // 62: onelog.node.v1.RecoveryCondition.ReplicasEntry
-	nil,                                 // 63: onelog.node.v1.RetainLogRequest.IndexesEntry
-	nil,                                 // 64: onelog.node.v1.CutResponse.LeaderNodeIdsEntry
-	(*RepairPage_Entry)(nil),            // 65: onelog.node.v1.RepairPage.Entry
-	(*RepairPage_Gap)(nil),              // 66: onelog.node.v1.RepairPage.Gap
-	(*Intent)(nil),                      // 67: onelog.node.v1.Intent
-	(*Decision)(nil),                    // 68: onelog.node.v1.Decision
-	(*Suspension)(nil),                  // 69: onelog.node.v1.Suspension
+	(*MembershipStart)(nil),             // 26: onelog.node.v1.MembershipStart
+	(*Rewind)(nil),                      // 27: onelog.node.v1.Rewind
+	(*ImportFence)(nil),                 // 28: onelog.node.v1.ImportFence
+	(*Identity)(nil),                    // 29: onelog.node.v1.Identity
+	(*GetStatusRequest)(nil),            // 30: onelog.node.v1.GetStatusRequest
+	(*ReplicaStatus)(nil),               // 31: onelog.node.v1.ReplicaStatus
+	(*NodeStatus)(nil),                  // 32: onelog.node.v1.NodeStatus
+	(*Load)(nil),                        // 33: onelog.node.v1.Load
+	(*JoinRequest)(nil),                 // 34: onelog.node.v1.JoinRequest
+	(*ChangeMembershipRequest)(nil),     // 35: onelog.node.v1.ChangeMembershipRequest
+	(*TransferLeadershipRequest)(nil),   // 36: onelog.node.v1.TransferLeadershipRequest
+	(*EraseReplicaRequest)(nil),         // 37: onelog.node.v1.EraseReplicaRequest
+	(*EraseStoreRequest)(nil),           // 38: onelog.node.v1.EraseStoreRequest
+	(*TrustDiskRequest)(nil),            // 39: onelog.node.v1.TrustDiskRequest
+	(*BeginRecoveryRequest)(nil),        // 40: onelog.node.v1.BeginRecoveryRequest
+	(*RecoveryCondition)(nil),           // 41: onelog.node.v1.RecoveryCondition
+	(*ReplicaPosition)(nil),             // 42: onelog.node.v1.ReplicaPosition
+	(*SetRecoveryTopologyRequest)(nil),  // 43: onelog.node.v1.SetRecoveryTopologyRequest
+	(*ShardRequest)(nil),                // 44: onelog.node.v1.ShardRequest
+	(*RetainLogRequest)(nil),            // 45: onelog.node.v1.RetainLogRequest
+	(*CutRequest)(nil),                  // 46: onelog.node.v1.CutRequest
+	(*CutResponse)(nil),                 // 47: onelog.node.v1.CutResponse
+	(*CutPosition)(nil),                 // 48: onelog.node.v1.CutPosition
+	(*SnapshotTarget)(nil),              // 49: onelog.node.v1.SnapshotTarget
+	(*InstallProgress)(nil),             // 50: onelog.node.v1.InstallProgress
+	(*ReplicaRequest)(nil),              // 51: onelog.node.v1.ReplicaRequest
+	(*Repair)(nil),                      // 52: onelog.node.v1.Repair
+	(*RepairPage)(nil),                  // 53: onelog.node.v1.RepairPage
+	(*EntryBatch)(nil),                  // 54: onelog.node.v1.EntryBatch
+	(*SnapshotChunk)(nil),               // 55: onelog.node.v1.SnapshotChunk
+	(*GetChecksumRequest)(nil),          // 56: onelog.node.v1.GetChecksumRequest
+	(*Checksum)(nil),                    // 57: onelog.node.v1.Checksum
+	(*AcceptWallClockRequest)(nil),      // 58: onelog.node.v1.AcceptWallClockRequest
+	nil,                                 // 59: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	nil,                                 // 60: onelog.node.v1.Topology.RetainingNodesEntry
+	nil,                                 // 61: onelog.node.v1.Topology.HistoryConflictsEntry
+	nil,                                 // 62: onelog.node.v1.NodeStatus.CountersEntry
+	nil,                                 // 63: onelog.node.v1.RecoveryCondition.ReplicasEntry
+	nil,                                 // 64: onelog.node.v1.RetainLogRequest.IndexesEntry
+	nil,                                 // 65: onelog.node.v1.CutResponse.LeaderNodeIdsEntry
+	(*RepairPage_Entry)(nil),            // 66: onelog.node.v1.RepairPage.Entry
+	(*RepairPage_Gap)(nil),              // 67: onelog.node.v1.RepairPage.Gap
+	(*Intent)(nil),                      // 68: onelog.node.v1.Intent
+	(*Decision)(nil),                    // 69: onelog.node.v1.Decision
+	(*Suspension)(nil),                  // 70: onelog.node.v1.Suspension
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
-	58, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	59, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
 	7,  // 2: onelog.node.v1.NodeDescriptor.adoption_token:type_name -> onelog.node.v1.AdoptionToken
 	6,  // 3: onelog.node.v1.Topology.nodes:type_name -> onelog.node.v1.NodeDescriptor
 	9,  // 4: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
 	14, // 5: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
 	13, // 6: onelog.node.v1.Topology.valid_replicas:type_name -> onelog.node.v1.ValidReplicas
 	12, // 7: onelog.node.v1.Topology.revoked_certificates:type_name -> onelog.node.v1.RevokedCertificate
-	59, // 8: onelog.node.v1.Topology.retaining_nodes:type_name -> onelog.node.v1.Topology.RetainingNodesEntry
-	60, // 9: onelog.node.v1.Topology.history_conflicts:type_name -> onelog.node.v1.Topology.HistoryConflictsEntry
+	60, // 8: onelog.node.v1.Topology.retaining_nodes:type_name -> onelog.node.v1.Topology.RetainingNodesEntry
+	61, // 9: onelog.node.v1.Topology.history_conflicts:type_name -> onelog.node.v1.Topology.HistoryConflictsEntry
 	8,  // 10: onelog.node.v1.Member.first_boot:type_name -> onelog.node.v1.LogPosition
 	15, // 11: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
 	19, // 12: onelog.node.v1.Membership.absences:type_name -> onelog.node.v1.Absence
@@ -5581,96 +5649,97 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	18, // 15: onelog.node.v1.ExpiryDelay.voter_clocks:type_name -> onelog.node.v1.VoterClock
 	20, // 16: onelog.node.v1.Absence.sightings:type_name -> onelog.node.v1.Sighting
 	16, // 17: onelog.node.v1.AppliedState.membership:type_name -> onelog.node.v1.Membership
-	27, // 18: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
-	26, // 19: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
-	26, // 20: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
+	28, // 18: onelog.node.v1.AppliedState.import_fence:type_name -> onelog.node.v1.ImportFence
+	27, // 19: onelog.node.v1.AppliedState.rewinds:type_name -> onelog.node.v1.Rewind
+	27, // 20: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
 	24, // 21: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
 	25, // 22: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
-	67, // 23: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
-	68, // 24: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
-	69, // 25: onelog.node.v1.AppliedState.suspension:type_name -> onelog.node.v1.Suspension
+	68, // 23: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
+	69, // 24: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
+	70, // 25: onelog.node.v1.AppliedState.suspension:type_name -> onelog.node.v1.Suspension
 	23, // 26: onelog.node.v1.AppliedState.erasure_keys:type_name -> onelog.node.v1.ErasureKey
-	16, // 27: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
-	1,  // 28: onelog.node.v1.ReplicaStatus.write_refusal:type_name -> onelog.node.v1.ReplicaStatus.WriteRefusal
-	2,  // 29: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
-	6,  // 30: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
-	30, // 31: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	61, // 32: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
-	32, // 33: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
-	8,  // 34: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
-	10, // 35: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
-	3,  // 36: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
-	8,  // 37: onelog.node.v1.ChangeMembershipRequest.first_boot:type_name -> onelog.node.v1.LogPosition
-	16, // 38: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	62, // 39: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
-	40, // 40: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	10, // 41: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
-	40, // 42: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	63, // 43: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
-	4,  // 44: onelog.node.v1.CutRequest.step:type_name -> onelog.node.v1.CutRequest.Step
-	47, // 45: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
-	64, // 46: onelog.node.v1.CutResponse.leader_node_ids:type_name -> onelog.node.v1.CutResponse.LeaderNodeIdsEntry
-	15, // 47: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
-	40, // 48: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
-	51, // 49: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
-	22, // 50: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
-	65, // 51: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
-	66, // 52: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
-	48, // 53: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
-	22, // 54: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
-	8,  // 55: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
-	9,  // 56: onelog.node.v1.Topology.RetainingNodesEntry.value:type_name -> onelog.node.v1.Placement
-	11, // 57: onelog.node.v1.Topology.HistoryConflictsEntry.value:type_name -> onelog.node.v1.HistoryConflict
-	41, // 58: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
-	29, // 59: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
-	33, // 60: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
-	33, // 61: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
-	10, // 62: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
-	5,  // 63: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
-	34, // 64: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
-	35, // 65: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
-	36, // 66: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
-	37, // 67: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
-	38, // 68: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
-	39, // 69: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
-	42, // 70: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	54, // 71: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	50, // 72: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	50, // 73: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
-	50, // 74: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	44, // 75: onelog.node.v1.Node.RetainLog:input_type -> onelog.node.v1.RetainLogRequest
-	43, // 76: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	45, // 77: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
-	43, // 78: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	55, // 79: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	57, // 80: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.AcceptWallClockRequest
-	31, // 81: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	5,  // 82: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	5,  // 83: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	5,  // 84: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	10, // 85: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	16, // 86: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	5,  // 87: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	5,  // 88: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	5,  // 89: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	5,  // 90: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	5,  // 91: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	5,  // 92: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	49, // 93: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	54, // 94: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	52, // 95: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
-	53, // 96: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	5,  // 97: onelog.node.v1.Node.RetainLog:output_type -> onelog.node.v1.Empty
-	54, // 98: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	46, // 99: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
-	56, // 100: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	56, // 101: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	5,  // 102: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	81, // [81:103] is the sub-list for method output_type
-	59, // [59:81] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	26, // 27: onelog.node.v1.AppliedState.membership_starts:type_name -> onelog.node.v1.MembershipStart
+	16, // 28: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
+	1,  // 29: onelog.node.v1.ReplicaStatus.write_refusal:type_name -> onelog.node.v1.ReplicaStatus.WriteRefusal
+	2,  // 30: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
+	6,  // 31: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
+	31, // 32: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
+	62, // 33: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	33, // 34: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
+	8,  // 35: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
+	10, // 36: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
+	3,  // 37: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
+	8,  // 38: onelog.node.v1.ChangeMembershipRequest.first_boot:type_name -> onelog.node.v1.LogPosition
+	16, // 39: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
+	63, // 40: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	41, // 41: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	10, // 42: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
+	41, // 43: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
+	64, // 44: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
+	4,  // 45: onelog.node.v1.CutRequest.step:type_name -> onelog.node.v1.CutRequest.Step
+	48, // 46: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
+	65, // 47: onelog.node.v1.CutResponse.leader_node_ids:type_name -> onelog.node.v1.CutResponse.LeaderNodeIdsEntry
+	15, // 48: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
+	41, // 49: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
+	52, // 50: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
+	22, // 51: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
+	66, // 52: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
+	67, // 53: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
+	49, // 54: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	22, // 55: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
+	8,  // 56: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
+	9,  // 57: onelog.node.v1.Topology.RetainingNodesEntry.value:type_name -> onelog.node.v1.Placement
+	11, // 58: onelog.node.v1.Topology.HistoryConflictsEntry.value:type_name -> onelog.node.v1.HistoryConflict
+	42, // 59: onelog.node.v1.RecoveryCondition.ReplicasEntry.value:type_name -> onelog.node.v1.ReplicaPosition
+	30, // 60: onelog.node.v1.Node.GetStatus:input_type -> onelog.node.v1.GetStatusRequest
+	34, // 61: onelog.node.v1.Node.PrepareJoin:input_type -> onelog.node.v1.JoinRequest
+	34, // 62: onelog.node.v1.Node.Join:input_type -> onelog.node.v1.JoinRequest
+	10, // 63: onelog.node.v1.Node.SetTopology:input_type -> onelog.node.v1.Topology
+	5,  // 64: onelog.node.v1.Node.GetTopology:input_type -> onelog.node.v1.Empty
+	35, // 65: onelog.node.v1.Node.ChangeMembership:input_type -> onelog.node.v1.ChangeMembershipRequest
+	36, // 66: onelog.node.v1.Node.TransferLeadership:input_type -> onelog.node.v1.TransferLeadershipRequest
+	37, // 67: onelog.node.v1.Node.EraseReplica:input_type -> onelog.node.v1.EraseReplicaRequest
+	38, // 68: onelog.node.v1.Node.EraseStore:input_type -> onelog.node.v1.EraseStoreRequest
+	39, // 69: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
+	40, // 70: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
+	43, // 71: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
+	55, // 72: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	51, // 73: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	51, // 74: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
+	51, // 75: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	45, // 76: onelog.node.v1.Node.RetainLog:input_type -> onelog.node.v1.RetainLogRequest
+	44, // 77: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	46, // 78: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
+	44, // 79: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	56, // 80: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	58, // 81: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.AcceptWallClockRequest
+	32, // 82: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	5,  // 83: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	5,  // 84: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	5,  // 85: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	10, // 86: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	16, // 87: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	5,  // 88: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	5,  // 89: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	5,  // 90: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	5,  // 91: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	5,  // 92: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	5,  // 93: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	50, // 94: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	55, // 95: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	53, // 96: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
+	54, // 97: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	5,  // 98: onelog.node.v1.Node.RetainLog:output_type -> onelog.node.v1.Empty
+	55, // 99: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	47, // 100: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
+	57, // 101: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	57, // 102: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	5,  // 103: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	82, // [82:104] is the sub-list for method output_type
+	60, // [60:82] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_onelog_node_v1_node_proto_init() }
@@ -5685,7 +5754,7 @@ func file_onelog_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   62,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
