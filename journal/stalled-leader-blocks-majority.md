@@ -64,3 +64,11 @@ In one run of all 1,145, the longest time without a write was 3.4 s. A stalled l
 `TestStalledLeader_StaysIfNoOtherCouldCommit` and the `TestCutLink_` simulations cover the rest, with the mutations `stalled_leader_stays` and `stalled_leader_counts_throttled_voters`.
 
 The case of cut links in `TestHeadline_NamesWhyALeaderRefusesWrites` relied on the bug. It now also cuts the one follower that could have led.
+
+## Hanging flushes beside compaction debt
+
+A reading of the code by a model suggested that the exception for shared debt also kept a leader whose tables hang while its log works. In the simulation, writes were refused for the last 22 s of a fault of 30 s, and for about 2 s without debt.
+The leader took its own debt for the cause of its throttling. Debt makes a flush wait before it writes a table, so the exception now applies only while no flush of the worker has failed or is overdue. The refusals then lasted about 2 s.
+
+Requiring that the leader's compactions advance was not built, because one table of a healthy compaction can take long. A leader on which only compactions hang therefore still stays while most followers have debt.
+`TestCompactionDebt_KeepsNoLeaderWhoseFlushesHang` fails with the mutation `compaction_debt_excuses_stalled_flush`.

@@ -113,6 +113,7 @@ func (h *testHost) IsThrottled(*Group) bool           { return h.isThrottled }
 func (h *testHost) GetLogRoom() int64                 { return cmp.Or(h.logRoom, math.MaxInt64) }
 func (h *testHost) HasReserveFor(*Group, []byte) bool { return false }
 func (h *testHost) GetCompactionProgress() uint64     { return 0 }
+func (h *testHost) HasStalledFlush() bool             { return false }
 func (h *testHost) GetTermStartRoom(*Group) int64     { return math.MaxInt64 }
 func (h *testHost) IsFull(*Group) bool                { return h.isFull }
 func (h *testHost) RecordElection(bool)               {}

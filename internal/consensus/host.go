@@ -50,6 +50,8 @@ type Host interface {
 	HasReserveFor(g *Group, data []byte) bool
 	// GetCompactionProgress is 0 unless compactions are behind. It then grows while those advance.
 	GetCompactionProgress() uint64
+	// HasStalledFlush reports whether a table of the worker has failed or is overdue. One that waits for compactions is neither.
+	HasStalledFlush() bool
 	// GetTermStartRoom returns the bytes of committed entries that a full replica may take to reach the start of a term. It is not negative.
 	GetTermStartRoom(g *Group) int64
 

@@ -73,8 +73,9 @@ func (g *Group) tickCompactionPoll() {
 }
 
 // sharesCompactionDebt reports whether the compactions of both a throttled leader and its follower are behind. The same load throttles either soon.
+// A stalled flush is the leader's own fault.
 func (g *Group) sharesCompactionDebt(follower *member) bool {
-	return follower.pacing.compactionProgress != 0 && g.host.GetCompactionProgress() != 0 && g.host.IsThrottled(g)
+	return follower.pacing.compactionProgress != 0 && g.host.GetCompactionProgress() != 0 && g.host.IsThrottled(g) && !g.host.HasStalledFlush()
 }
 
 // MustDelayBackgroundWork reports whether a leader is throttled, or has a member that must catch up first.

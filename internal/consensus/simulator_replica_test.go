@@ -240,6 +240,7 @@ func (r *simReplica) IsUnfit() bool                     { return r.node.simulato
 func (r *simReplica) GetLogRoom() int64                 { return math.MaxInt64 }
 func (r *simReplica) HasReserveFor(*Group, []byte) bool { return false }
 func (r *simReplica) GetCompactionProgress() uint64     { return 0 }
+func (r *simReplica) HasStalledFlush() bool             { return false }
 func (r *simReplica) GetTermStartRoom(*Group) int64     { return math.MaxInt64 }
 func (r *simReplica) IsFull(*Group) bool                { return r.node.simulator.now < r.node.fullUntil }
 func (r *simReplica) ReportDamage(err error)            { checkNoError(err) }

@@ -62,6 +62,8 @@ func (w *worker) HasReserveFor(r *consensus.Group, data []byte) bool {
 
 func (w *worker) GetCompactionProgress() uint64 { return w.store.engine.GetCompactionProgress() }
 
+func (w *worker) HasStalledFlush() bool { return w.flusher.stalled != usage{} }
+
 // GetTermStartRoom leaves half of the replay budget to the node's other shards.
 func (w *worker) GetTermStartRoom(r *consensus.Group) int64 {
 	hosted := w.shards[r.GetShard()]

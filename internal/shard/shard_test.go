@@ -89,6 +89,8 @@ func (h *testHost) RecordElection(bool)                  {}
 
 func (h *testHost) GetCompactionProgress() uint64 { return h.compactionProgress }
 
+func (h *testHost) HasStalledFlush() bool { return false }
+
 func (h *testHost) GetTermStartRoom(*consensus.Group) int64 { return math.MaxInt64 }
 
 func (h *testHost) HasReserveFor(_ *consensus.Group, data []byte) bool { return !kv.HasEffects(data) }

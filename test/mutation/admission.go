@@ -45,6 +45,11 @@ var admissionMutations = []mutation{
 		tests:        []testName{{"internal/testkit/sim", "TestCompactionDebt_KeepsNoLeaderWhoseDiskHangs"}},
 	},
 	{
+		name:         "compaction_debt_excuses_stalled_flush",
+		replacements: []replacement{{"internal/consensus/pacing.go", " && !g.host.HasStalledFlush()", ""}},
+		tests:        []testName{{"internal/testkit/sim", "TestCompactionDebt_KeepsNoLeaderWhoseFlushesHang"}},
+	},
+	{
 		name:         "stalled_leader_counts_throttled_voters",
 		replacements: []replacement{{"internal/consensus/resign.go", " && !voter.throttled", ""}},
 		tests:        []testName{{"internal/testkit/sim", "TestStalledLeader_StaysIfNoOtherCouldCommit"}},

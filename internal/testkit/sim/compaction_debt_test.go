@@ -101,3 +101,21 @@ func TestCompactionDebt_KeepsNoLeaderWhoseDiskHangs(t *testing.T) {
 		require.LessOrEqual(s.t, outage, writeOutageLimit)
 	})
 }
+
+// The leader's log works, so its entries commit until its memtables are full.
+func TestCompactionDebt_KeepsNoLeaderWhoseFlushesHang(t *testing.T) {
+	runWithSlowCompactions(t, 8, time.Minute, func(s *simulation) {
+		leader := s.waitUntilBalanced().leaders[testedShard]
+		s.writeRandomValues(math.MaxInt64, time.Now().Add(15*time.Second), true, 20*time.Millisecond, time.Second)
+		s.writeRandomValues(512<<10, time.Now().Add(15*time.Second), false, 50*time.Millisecond, time.Second)
+		endTime := time.Now().Add(30 * time.Second)
+		leader.setInterceptor(func(operation simdisk.Operation) error {
+			if operation.Kind == simdisk.KindSync && strings.HasSuffix(operation.Path, ".sst") {
+				time.Sleep(time.Until(endTime))
+			}
+			return nil
+		})
+		require.Zero(s.t, s.writeRandomValues(640<<10, endTime, false, 500*time.Millisecond, 10*time.Second), "refused writes")
+		require.False(s.t, findReplica(leader.requireStatus(), testedShard).IsLeader)
+	})
+}
