@@ -77,3 +77,12 @@ that node 1 still has. So they must wait in A too, which is `torn_frames_block_m
 
 A second sync for a commit mark, before each acknowledgement, would double the commit latency and leave the same two histories, with damage to the mark as well. Redundancy can only raise the damage that B needs. It was two bits, and is now two overwritten sectors or more than 16 bits.
 Flips in several sectors count as a possible loss too if they cancel in the parity, or if the payload has a [uniform sector](torn-padded-values.md).
+
+These costs are computed from the [bytes per write](slow-shared-disk.md#the-disks-limit) of `services`. None of the options was built.
+
+| Option | Cost | What remains |
+|---|---|---|
+| Serve in both histories | None | B loses an acknowledged write that node 1 still has |
+| A commit mark with a second sync | Two serial syncs per commit instead of one, and a further block of 4 KiB per frame | B with damage to the mark too |
+| A second copy of each frame, in the same sync | 2,473 more bytes per write, which is 62% more for the device | A tears both copies, so the same wait |
+| Four acknowledgements of five | Writes stop with two nodes down | Nothing, but that outage is far more frequent |

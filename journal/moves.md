@@ -28,6 +28,9 @@ another zone, so only joint consensus would avoid it. The state lasted for a who
 No order of single changes can fix it. Each adds or removes one voter, so three voters become two or four. Two need both of their zones. Of four voters in three zones, two share a zone, and the quorum is three.
 Exchanging two voters in one entry is unsafe, because the old voter with one peer and the new voter with the other are disjoint majorities.
 
+A temporary voter does not help three replicas either, because every path from three voters passes two or four. It would help five in three zones: with the counts 2, 2, 1, then 2, 2, 2, then 1, 2, 2, then 2, 2, 2 and 2, 2, 1,
+no zone ever has half. That takes a spare node in the smallest zone, two copies instead of one, and four changes of the voters instead of two. It was not built.
+
 Joint consensus was worked through on paper and not built. Commits, reads, throttling, handshakes, comparisons, the evidence of a [missed removal](missed-removal.md), the write quorum, the planner and `recover` each count one
 set of voters, and each would need two, as would the models that check them. Earlier releases cannot apply such an entry, so it also needs a format version and both procedures during an upgrade. A mistake in any of
 those counts loses writes, whereas this issue stops the shards that move in that second, until the zone returns. There was no time to test such a change, so the issue stays open.
