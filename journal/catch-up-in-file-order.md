@@ -65,3 +65,8 @@ Four runs of over five minutes measured snapshots instead, because the scenario 
 
 `TestCatchUp_OfManyShardsLoadsEntriesWithinTheMemoryBudget` allowed three opened segments per load, but a shared read opens one. With the check of the budget removed, it still passed
 for 2 of 6 seeds (found by an independent check by a model). With two per load it fails for 15 of 15 seeds, and passes for 30 of 30 with the check.
+
+## On separate machines
+
+The question: is the rise of the p99 caused by the shared disk, and does the rejoin take under 30 s after the whole retention? One machine cannot answer the first part.
+Five servers and one generator are the smallest cluster that can.
