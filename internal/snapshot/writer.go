@@ -12,22 +12,30 @@ import (
 type Writer struct {
 	seal    SendFunc
 	records []byte
+	// isSilent: a chunk of records was received since the last one was sent.
+	isSilent bool
 }
 
 // NewWriter returns a Writer whose chunks go to send.
 func NewWriter(send SendFunc) *Writer { return &Writer{seal: newSealer(send)} }
 
 // CopyState returns a stream for Read. Before the first record, it sends the result of edit with the format version of receive.
+// Each further chunk of receive causes at least one, which may be empty, so that the receiver sees progress while records are omitted.
 func (w *Writer) CopyState(receive ReceiveFunc, edit func(*nodev1.AppliedState) (*nodev1.AppliedState, error)) ReceiveFunc {
 	var version uint64
-	observeVersion := func() (*nodev1.SnapshotChunk, error) {
+	observeChunks := func() (*nodev1.SnapshotChunk, error) {
+		if w.isSilent {
+			if err := w.sendRecords(); err != nil {
+				return nil, err
+			}
+		}
 		chunk, err := receive()
-		if chunk.GetState() != nil {
+		if w.isSilent = chunk.GetState() == nil; !w.isSilent {
 			version = GetVersion(chunk)
 		}
 		return chunk, err
 	}
-	return ObserveState(observeVersion, func(state *nodev1.AppliedState) error {
+	return ObserveState(observeChunks, func(state *nodev1.AppliedState) error {
 		state, err := edit(state)
 		if err != nil {
 			return err
@@ -41,8 +49,12 @@ func (w *Writer) AddRecord(key, record []byte) error {
 	if w.records = wire.AppendBytes(wire.AppendBytes(w.records, key), record); len(w.records) < chunkSize {
 		return nil
 	}
+	return w.sendRecords()
+}
+
+func (w *Writer) sendRecords() error {
 	chunk := &nodev1.SnapshotChunk{Records: w.records}
-	w.records = w.records[:0]
+	w.records, w.isSilent = w.records[:0], false
 	return w.seal(chunk)
 }
 
