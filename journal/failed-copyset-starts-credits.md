@@ -1,7 +1,7 @@
 ---
 kind: bug
 area: overload
-status: current
+status: open
 ---
 # Transfers to a failed copyset start credits on healthy nodes
 
@@ -51,6 +51,7 @@ unknown outcomes in four of five runs, against 6,000 to 162,000 beside it. With 
 
 **What remains.** A holder is [stuck only after a failed query](waiters-of-stuck-holders.md), which takes up to 1.25 s. Until then, 8,000 transfers/s to its key look like a saturated account if its shard votes on other transfers.
 They filled the home's budget of calls to that shard, which refused 11 and 17 other transfers in two runs, and started credits in one, without a shed write.
+`TestExpectedFailure_PrepareDoesNotWaitForTheUnansweredQueryOfAHolder` shows that wait. The [repeats afterwards](locked-calls-saturate-the-node.md) were a further cause.
 
 **Tests.** `TestTransaction_ThatIsRefusedAtOnceIsLoadOnlyIfItsParticipantVotes` replaces the expected failure, which gave the controller refusals that it no longer gets.
 `TestStream_ServesAHealthyShardWithoutCreditsWhileItForwardsToASilentLeader` had a healthy write wait for 5.5 s.

@@ -34,6 +34,9 @@ const (
 	minRetryDelay         = 10 * time.Millisecond
 	maxRetryDelay         = 80 * time.Millisecond
 	maxOverloadRetryCount = 5
+	// The backoff after a locked key is at least lockedCallDelay for each call that has met one, up to maxLockedDelay.
+	// A node refuses a transaction with a locked part at once, so the repeats of thousands would saturate it.
+	lockedCallDelay, maxLockedDelay = 500 * time.Microsecond, 2 * time.Second
 	// maxRenewalDelayCount bounds the wait for the responses to withdrawn attempts.
 	maxRenewalDelayCount = uint8(2 * time.Second / maxRetryDelay)
 	// throttledWriteInterval separates the writes that find out whether a shard is still throttled.
@@ -114,6 +117,8 @@ type call struct {
 	isFinished bool
 	// isHeld is set while the call is beyond the shard's window.
 	isHeld bool
+	// hasMetLock is set while the call is part of Router.lockedCallCount.
+	hasMetLock bool
 }
 
 // attempt is one transmission of a call. It is stale once the call withdraws it.
@@ -238,6 +243,16 @@ func (c *call) getEndReason(now time.Duration) error {
 func getBackoff(failureCount int32, limit time.Duration) time.Duration {
 	delay := min(minRetryDelay<<min(failureCount, 10), limit)
 	return delay/2 + rand.N(delay/2)
+}
+
+// recordLockedCall counts c until it finishes, and returns its least backoff, with jitter.
+func (r *Router) recordLockedCall(c *call) time.Duration {
+	if !c.hasMetLock {
+		c.hasMetLock = true
+		r.lockedCallCount.Add(1)
+	}
+	delay := min(time.Duration(r.lockedCallCount.Load()-1)*lockedCallDelay, maxLockedDelay)
+	return delay/2 + rand.N(delay/2+1)
 }
 
 // KeepUnknown corrects the response to a write whose earlier attempt may have

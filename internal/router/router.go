@@ -102,9 +102,11 @@ type Router struct {
 	outstandingBytes     atomic.Int64
 	outstandingUnitShift int
 	fullMessage          string
-	retryBudget          retryBudget
-	path                 pathMonitor
-	redials              redialQueue
+	// lockedCallCount counts the unfinished calls that have been refused for a locked key.
+	lockedCallCount atomic.Int64
+	retryBudget     retryBudget
+	path            pathMonitor
+	redials         redialQueue
 	// standbyDialAt is the time before which no standby of a responsive leader is dialed.
 	standbyDialAt         atomic.Int64
 	lacksDescriptorsUntil atomic.Int64

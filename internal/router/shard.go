@@ -307,6 +307,10 @@ func (s *shard) retryCall(a attempt, source *link, response *onelogv1.Response, 
 		if c.failureCount >= immediateRetryCount && (!a.isSearch || c.acceptsFollower || concernsOnlyItsCall(response.Error)) {
 			c.retryAt = now + getBackoff(c.failureCount-immediateRetryCount, maxRetryDelay)
 		}
+		if response.Error.Reason == request.ReasonKeyLocked {
+			// A wait in the node is part of that backoff.
+			c.retryAt = max(c.retryAt, c.dispatchedAt+r.recordLockedCall(c))
+		}
 		c.failureCount++
 	}
 	c.response = response
@@ -339,6 +343,9 @@ func (s *shard) finishCall(c *call, response *onelogv1.Response) {
 	}
 	if s.sweepCursor == c {
 		s.sweepCursor = c.next
+	}
+	if c.hasMetLock {
+		s.router.lockedCallCount.Add(-1)
 	}
 	s.callCount--
 	s.advanceWindow(c)

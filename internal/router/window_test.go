@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -72,5 +73,29 @@ func TestSubmit_ReturnsALockedKeyInsteadOfKeepingAFullWindow(t *testing.T) {
 		requireAppliedBy(t, 1, f.client.Do(f.newContext(2*time.Second), put))
 		require.Len(t, responses, 1)
 		requireFailure(t, request.NotApplied, unavailable, <-responses)
+	})
+}
+
+func TestSubmit_RepeatsLockedCallsAtABoundedRate(t *testing.T) {
+	const callCount = 2000
+	runTest(t, func(t *testing.T, f fixture) {
+		var attemptCount atomic.Int64
+		unlockTime := time.Now().Add(5 * time.Second)
+		f.handleWrites(func(a servertest.Attempt) {
+			if attemptCount.Add(1); time.Now().Before(unlockTime) {
+				a.Reply(request.NewRefusal(0, request.NewRefusalError(request.ReasonKeyLocked, "mock failure")))
+			} else {
+				a.Apply()
+			}
+		})
+		responses := f.submitWrites(1, callCount, time.Minute)
+		time.Sleep(time.Until(unlockTime) + 1500*time.Millisecond)
+		require.Len(t, responses, callCount)
+		require.Less(t, attemptCount.Load(), int64(15*callCount))
+
+		unlockTime = time.Now().Add(time.Second)
+		responses = f.submitWrites(1, 1, time.Minute)
+		time.Sleep(time.Until(unlockTime) + 120*time.Millisecond)
+		require.Len(t, responses, 1, "finished calls add no backoff")
 	})
 }

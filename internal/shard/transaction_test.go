@@ -126,6 +126,26 @@ func TestStep_ThatMeetsAStuckHolderIsRefusedAtOnce(t *testing.T) {
 	require.Equal(t, request.ReasonKeyLocked, g.requireResponse(request.NotApplied).Error.Reason)
 }
 
+// Each such prepare holds a part of its home's budget of calls to this shard. See docs/reference/known-issues.md.
+func TestExpectedFailure_PrepareDoesNotWaitForTheUnansweredQueryOfAHolder(t *testing.T) {
+	g, leader := newLedGroup(t)
+	g.submitOperation("old")
+	g.submitStep(request.Prepare, 0, newTestTask("new").Request.Operations...)
+	g.runUntilIdle(connectAll)
+	task := &Task{Class: request.ClassParticipant}
+	task.Initialize(1, 1, &onelogv1.Request{Step: &onelogv1.Step{Type: request.Prepare, AttemptId: 2}, Operations: newTestTask("newer").Request.Operations})
+	g.hosts[1].responses = nil
+	leader.SubmitTask(task)
+	leader.StartTasks(testQuotaBytes)
+	for range 10 {
+		g.elapsedMilli += consensus.TickInterval.Milliseconds()
+		leader.Tick()
+		g.runUntilIdle(connectAll)
+	}
+	require.NotEmpty(t, g.hosts[1].calls, "the query")
+	require.Empty(t, g.hosts[1].responses, "the issue is fixed: make this an ordinary test")
+}
+
 func (h *testHost) GetPeer(uint32) txn.Peer { return h.peer }
 
 type queueObserver struct {
