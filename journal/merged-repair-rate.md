@@ -26,6 +26,9 @@ A guess is that a full replica falls behind its sources, so that `acceptState` r
 **Decision.** The change was dropped, because it replaced a burst of traffic by an outage of the shard's writes. A fix first needs a repair that lets its replica flush, or replicas that take turns.
 A shard that is large enough may have the same outage without the limit. That was not measured.
 
+Turns alone would not suffice, by the code: each page is at its source's latest index, which `acceptState` makes the target apply. Under a limit, a shard with steady writes fills the held memtable before the last page, and the attempt starts again.
+A limit that ends once the memtable fills would hold only for shards with few writes, and would leave the others less room. Neither was built.
+
 **Test.** `test/repro/merged_repair_ignores_snapshot_rate.py` is an expected failure.
 
 Its first version sometimes ended with "no replica was repaired", in 1 of 44 runs that reached the damage on a busy host. Its preload ended about when level 0 was compacted, so a flipped bit could hit a compacted block.

@@ -89,7 +89,8 @@ func selectRecord(pages []*nodev1.RepairPage, key []byte) (record []byte, isDeci
 		if found {
 			entry = page.Entries[index]
 		}
-		if found && !entry.MayBeOutdated || !found && len(listGapsAt(page, key)) == 0 {
+		// MayBeOutdated remains set after a source has replaced the gap from its log.
+		if found && !entry.MayBeOutdated || len(listGapsAt(page, key)) == 0 && !isUnreadable(entry) {
 			return entry.GetRecord(), true
 		}
 		record, isDecided = entry.GetRecord(), isDecided && !isUnreadable(entry) && (pageIndex == 0 || bytes.Equal(record, entry.GetRecord()))

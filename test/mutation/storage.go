@@ -172,6 +172,16 @@ var storageMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestUnloadedReplicas_AreSourcesOfARepair")},
 	},
 	{
+		name:         "unloaded_page_keeps_the_gaps_of_its_last_flush",
+		replacements: []replacement{{"internal/node/repair/unloaded_pages.go", "rewound != nil && replayLog", "false && replayLog"}},
+		tests:        []testName{nameSimulationTest("TestUnloadedReplicas_ReplaceTheDamagedBlocksOfTheirLastFlushFromTheLog")},
+	},
+	{
+		name:         "unloaded_page_drops_gaps_without_their_entries",
+		replacements: []replacement{{"internal/node/repair/unloaded_pages.go", "gap.FirstIndex-1)", "gap.LastIndex)"}},
+		tests:        []testName{nameSimulationTest("TestUnloadedReplicas_ReplaceTheDamagedBlocksOfTheirLastFlushFromTheLog")},
+	},
+	{
 		name:         "damaged_log_needs_a_loaded_source",
 		replacements: []replacement{{"internal/node/recovery.go", ".HasState = true", ".HasState = false"}},
 		tests:        []testName{nameSimulationTest("TestLogRecords_OfOneShardThatDifferOnAllNodesAreCopiedFromEachOther")},

@@ -1,7 +1,7 @@
-"""An unloaded replica is no usable source for a record of a compacted table.
+"""An unloaded replica whose log lacks its last flush is no usable source for a record of a compacted table.
 
 Node 1 gets a flipped bit in an old record that a compaction has rewritten. Nodes 2 and 3 get one in the block with the applied state,
-whose only data record is also in their logs. Expected: all are repaired. --control leaves out the compaction.
+whose only data record has left their logs. Expected: all are repaired. --control leaves that record in the logs.
 """
 import os
 import time
@@ -37,9 +37,13 @@ def main(is_control: bool) -> int:
         # This value ends the first block of a table, so the block of old_key has no applied state.
         put_value(prefix + "padding", os.urandom(20000))
         store_record(old_key)
-        for _ in range(0 if is_control else 20):
+        for _ in range(20):
             store_record(new_key)
         store_record(new_key)
+        for _ in range(0 if is_control else 3):
+            for shard in range(2, SHARD_COUNT + 1):
+                put_value(find_partition_key(shard, SHARD_COUNT), os.urandom(500_000))
+                put_value(find_partition_key(shard, SHARD_COUNT), os.urandom(500_000))
         time.sleep(1)
         # A restart deletes the obsolete tables.
         for node in fleet.nodes:

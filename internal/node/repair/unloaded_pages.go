@@ -55,14 +55,38 @@ func (s *Service) readUnloadedPage(ctx context.Context, request *nodev1.ReplicaR
 	if err != nil {
 		return nil, err
 	}
-	if err := advancePage(ctx, page, request.Repair.LastKey, commitIndex, func(firstIndex uint64) ([]*raftpb.Entry, error) {
-		return s.config.Log.ReadEntries(shard, firstIndex, commitIndex+1, entryBatchSize)
-	}); err != nil {
+	replayLog := func(page *nodev1.RepairPage) error {
+		return advancePage(ctx, page, request.Repair.LastKey, commitIndex, func(firstIndex uint64) ([]*raftpb.Entry, error) {
+			return s.config.Log.ReadEntries(shard, firstIndex, commitIndex+1, entryBatchSize)
+		})
+	}
+	if rewound := rewindLastFlush(page, stored.TruncatedIndex); rewound != nil && replayLog(rewound) == nil {
+		page = rewound
+	} else if err := replayLog(page); err != nil {
 		return nil, err
 	}
 	page.State.Term = stored.FindTerm(commitIndex)
 	// Only an unloaded replica has the log of the start.
 	return page, checkSource()
+}
+
+// rewindLastFlush returns a copy of page without the gaps of its last flush, at the index before that flush. The copy is valid only after
+// advancePage has repeated the flush's changes. It is nil if page has no such gap whose entries all follow truncatedIndex.
+func rewindLastFlush(page *nodev1.RepairPage, truncatedIndex uint64) *nodev1.RepairPage {
+	isInLog := func(gap *nodev1.RepairPage_Gap) bool {
+		return gap.FirstIndex > truncatedIndex && gap.LastIndex == page.State.Index
+	}
+	if !slices.ContainsFunc(page.Gaps, isInLog) {
+		return nil
+	}
+	rewound := page.CloneVT()
+	for _, gap := range page.Gaps {
+		if isInLog(gap) {
+			rewound.State.Index = min(rewound.State.Index, gap.FirstIndex-1)
+		}
+	}
+	rewound.Gaps = slices.DeleteFunc(rewound.Gaps, isInLog)
+	return rewound
 }
 
 // advancePage applies the committed entries after the page's index, up to lastIndex. readEntries returns at least one.

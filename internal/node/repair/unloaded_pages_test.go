@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,4 +24,13 @@ func TestUnloadedPage_MustBeOfTheHistoryThatTheTargetApplies(t *testing.T) {
 		require.Equal(t, test.suitsRunning, new(attempt).canUseUnloadedPage(page, state), "%+v", test)
 		require.Equal(t, test.suitsUnloaded, unloaded.canUseUnloadedPage(page, state), "%+v", test)
 	}
+}
+
+func TestRewindLastFlush_RemovesOnlyTheGapsWhoseEntriesAreInTheLog(t *testing.T) {
+	compacted, earlier := &nodev1.RepairPage_Gap{LastIndex: math.MaxUint64}, &nodev1.RepairPage_Gap{FirstIndex: 3, LastIndex: 4}
+	page := &nodev1.RepairPage{State: &nodev1.AppliedState{Index: 9}, Gaps: []*nodev1.RepairPage_Gap{compacted, earlier, {FirstIndex: 5, LastIndex: 9}}}
+	expected := &nodev1.RepairPage{State: &nodev1.AppliedState{Index: 4}, Gaps: []*nodev1.RepairPage_Gap{compacted, earlier}}
+	require.True(t, expected.EqualVT(rewindLastFlush(page, 0)))
+	require.True(t, expected.EqualVT(rewindLastFlush(page, 4)))
+	require.Nil(t, rewindLastFlush(page, 5))
 }

@@ -21,6 +21,18 @@ func (s *simulation) flushIdleShards() {
 	}
 }
 
+// flushUnloadedShard writes no more than the flush of unloadedShard on machines needs.
+func (s *simulation) flushUnloadedShard(machines []*simNode) {
+	lastIndex := findReplica(s.waitUntilBalanced().leaders[unloadedShard].requireStatus(), unloadedShard).LastIndex
+	for _, machine := range machines {
+		for index := 0; findReplica(machine.requireStatus(), unloadedShard).FlushedIndex < lastIndex; index++ {
+			require.Less(s.t, index, 1000)
+			s.putRecord(testedShard, index)
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+}
+
 // putAdjacentRecords writes three records at once, so the second is in neither the first nor the last block of a table.
 func (s *simulation) putAdjacentRecords(name string, firstValueIndex int) (records []storedRecord) {
 	transaction := &onelogv1.Request{Idempotency: &onelogv1.Idempotency{Key: fmt.Append(nil, name, firstValueIndex)}}
@@ -53,14 +65,7 @@ func TestUnloadedReplicas_AreSourcesOfARepair(t *testing.T) {
 				// This append stores the commit index of the previous one.
 				last := s.putRecord(unloadedShard, 30)
 				// More writes than these flushes need would truncate the entries that the unloaded replicas lack.
-				lastIndex := findReplica(s.waitUntilBalanced().leaders[unloadedShard].requireStatus(), unloadedShard).LastIndex
-				for _, machine := range loaded {
-					for index := 0; findReplica(machine.requireStatus(), unloadedShard).FlushedIndex < lastIndex; index++ {
-						require.Less(s.t, index, 1000)
-						s.putRecord(testedShard, index)
-						time.Sleep(20 * time.Millisecond)
-					}
-				}
+				s.flushUnloadedShard(loaded)
 				s.crashNodes(simdisk.ProcessCrash, s.nodes...)
 				for _, machine := range loaded {
 					machine.flipBitInValue(isTableFile, old[1].value)
@@ -75,6 +80,47 @@ func TestUnloadedReplicas_AreSourcesOfARepair(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The loaded replica lacks a compacted record, whose gap covers all indexes. The others lack the block with their state, which spans
+// that record's key. No table has a readable copy of another record of the last flush, so only the logs have that.
+func TestUnloadedReplicas_ReplaceTheDamagedBlocksOfTheirLastFlushFromTheLog(t *testing.T) {
+	options := newDamageOptions()
+	options.engineTuning.Level0Depth = 2
+	runScenario(t, options, func(s *simulation, _ *simNode, _ []*simNode) {
+		s.stopWorkload()
+		old := s.putAdjacentRecords("old", 0)
+		newRecord := func(index int) storedRecord {
+			return storedRecord{fmt.Appendf(nil, "{%s}/%d", s.getKey(unloadedShard, "old"), index), newRandomValue(unloadedShard, index)}
+		}
+		previous, recent := newRecord(3), []storedRecord{newRecord(4), newRecord(5), newRecord(6)}
+		for range 4 {
+			s.applyRequest(newPut(previous.key, previous.value))
+			s.flushIdleShards()
+		}
+		s.crashNodes(simdisk.ProcessCrash, s.nodes...)
+		s.options.engineTuning.Level0Depth = 1000
+		s.healAll()
+		s.applyRequest(newPut(previous.key, previous.value))
+		s.flushIdleShards()
+		transaction := &onelogv1.Request{}
+		for _, record := range recent {
+			transaction.Operations = append(transaction.Operations, newPut(record.key, record.value).Operations...)
+		}
+		s.applyRequest(transaction)
+		s.flushUnloadedShard(s.nodes)
+		s.crashNodes(simdisk.ProcessCrash, s.nodes...)
+		s.nodes[0].flipBitInValue(isTableFile, old[1].value)
+		for index, machine := range s.nodes {
+			machine.flipBitInValue(isTableFile, recent[1].value)
+			if index > 0 {
+				machine.flipBitInValue(isTableFile, recent[0].value)
+			}
+		}
+		s.healAll()
+		s.scrubUntilRepaired()
+		s.requireRecords(slices.Concat(old, recent, []storedRecord{previous}))
+	})
 }
 
 func TestLogRecords_OfOneShardThatDifferOnAllNodesAreCopiedFromEachOther(t *testing.T) {
