@@ -18,6 +18,7 @@ The other libraries [bound that rate](waiting-calls-slow-the-client.md). The Go 
 | Before, with 20 clients and a timeout of 2 s | 0 and 1,557 |
 | Every refused write is a sample for the hot slots, with 1 to 20 clients and 2 to 5 s | 25, 2,243, 2,287 and 39,467. Not kept |
 | The backoff, with the same four loads, twice | 0 in seven runs, without credits. 1,180 in one, whose credits began in the first second |
+| Both, in eight runs | 0. That is no evidence against one in eight, and an overload of `transfer-hot` had more unknown outcomes in two of four pairs. Not kept |
 
 **Wrong guess.** The first second, in which the holder is not yet stuck, seemed to be the cause. The credits began later, and lasted for as long as the load.
 
