@@ -35,8 +35,15 @@ replica is not condemned for being unlisted, but taken back. From format version
 - A trusted plan can overtake the version of a topology that it has not seen, and then condemns the stores that only that topology names. Exempting every store with an unrevoked
   replica was not built, because the stores that were replaced before format version 3 have no revocations.
 
-A metadata group that is trusted below format version 6 has no epoch, so a revocation still stops it until `recover`. In one run on ten real processes the data shard kept serving, and `recover` lost nothing.
-`test/repro/trusted_format_5_metadata_group_stops.py` is its expected failure, and passes with copies from after the upgrade.
+## Two outages that followed
+
+**A store that the trusted plan had missed became `damaged`.** A store now stays active if a topology with a higher trust number names one of its own predecessors, and the controller takes it back. A recovery still condemns it.
+The predecessor alone is no evidence, because that store can have returned. A descriptor forgets a former store at the next replacement, so the expected failure now replaces the store twice.
+The test is `TestTrustDisks_TakesBackAStoreThatTheTrustedPlanHasMissed`, which had asserted the damage.
+
+**A metadata group that was trusted below format version 6 had no epoch,** so a returning revocation stopped it until `recover`. A trusted replica now begins the epoch when the version rises, which costs one election.
+The mark is in memory, so a restart of all trusted nodes between the two steps of the command loses it. The script on ten real processes now ends healthy, and
+`TestExternalTrustDisks_BeginsAHistoryOnDisksOfThePreviousRelease` requires the epoch.
 
 ## The command refuses beside a silent majority
 
@@ -50,6 +57,8 @@ While the metadata group has no leader, `trust-disks` now applies the rule of `r
 **Cost.** The command also refuses when no disk is old, for example with two zones of a large cluster down. Those addresses cannot answer, so `--ignore-silent-nodes` overrides it.
 An old topology does not name the nodes that were added later, so it cannot count them. Starting the silent nodes beside old copies of a shard that had not moved made the copies `damaged`,
 so the runbook stops the copies first.
+
+The refusal also counted a node that was still opening its store, and advised `--ignore-silent-nodes`. The command now waits for it (`TestCheckNoSilentMajority_WaitsForAStartingNode`).
 
 ## A second trust ranked below the first
 

@@ -132,7 +132,7 @@ func (c *Client) TrustDisksUntilLed(ctx context.Context, survey *Survey, shardID
 		})
 		if len(waiting) > 0 && !ignoresSilentNodes {
 			if err := checkNoSilentMajority(survey); err != nil {
-				return retry.MarkPermanent(err)
+				return err
 			}
 		}
 		advice := `start a majority of their nodes, or see "onelog recover"`
@@ -166,13 +166,17 @@ func (c *Client) TrustDisksUntilLed(ctx context.Context, survey *Survey, shardID
 }
 
 // checkNoSilentMajority fails if a shard may have a majority on nodes that its waiting replicas do not know as voters.
-// That majority would serve beside the trusted one.
+// That majority would serve beside the trusted one. The error is permanent unless one of those nodes is starting.
 func checkNoSilentMajority(survey *Survey) error {
-	if silentIDs := survey.FindSilentMajority(); silentIDs != nil && !survey.Shards[keyspace.MetadataShard].HasConfirmedLeader() {
-		return fmt.Errorf("nodes %v do not answer, and if the waiting disks are old, a shard may have moved to them with all its writes: "+
-			"if none is old, start those nodes or add --ignore-silent-nodes; otherwise follow docs/runbooks/waiting-for-trust-disks.md", silentIDs)
+	silentIDs := survey.FindSilentMajority()
+	if silentIDs == nil || survey.Shards[keyspace.MetadataShard].HasConfirmedLeader() {
+		return nil
 	}
-	return nil
+	if index := slices.IndexFunc(silentIDs, func(nodeID uint32) bool { return survey.Statuses[nodeID] != nil }); index >= 0 {
+		return fmt.Errorf("node %d is still opening its store, which may have a shard's latest writes: repeat the command once it is active", silentIDs[index])
+	}
+	return retry.MarkPermanent(fmt.Errorf("nodes %v do not answer, and if the waiting disks are old, a shard may have moved to them with all its writes: "+
+		"if none is old, start those nodes or add --ignore-silent-nodes; otherwise follow docs/runbooks/waiting-for-trust-disks.md", silentIDs))
 }
 
 var errFormatRaised = errors.New("the format version has risen, but no disk of a data shard was trusted yet")

@@ -89,7 +89,8 @@ func (v *service) TrustDisk(ctx context.Context, request *nodev1.TrustDiskReques
 		for _, w := range s.workers {
 			if _, err := callWorker(ctx, w, func() (struct{}, error) {
 				for _, hosted := range w.replicas {
-					if slices.Contains(request.ShardIds, hosted.GetShard()) && hosted.TrustDisk(s.getEpochTime()) {
+					if epochTime := s.getEpochTime(); slices.Contains(request.ShardIds, hosted.GetShard()) && hosted.TrustDisk(epochTime) {
+						hosted.awaitsEpoch = epochTime.IsZero()
 						s.logger.Warn("trusting the disk without evidence, at an operator's request", "shard", hosted.GetShard())
 					}
 				}

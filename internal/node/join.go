@@ -160,6 +160,11 @@ func (s *store) replaceTopology(topology *nodev1.Topology) error {
 			n.topology.Store(topology)
 			return n.directory.WriteTopology(topology)
 		}
+		followsTrust := topology.TrustNumber > previous.TrustNumber || s.isMissingFromTrustedPlan.Load()
+		if followsTrust && topology.UndoesReplacement(previous, s.identity.NodeId, s.identity.StoreId) {
+			s.isMissingFromTrustedPlan.Store(true)
+			return nil
+		}
 		own := &nodev1.NodeStatus{}
 		if err := s.addReplicaStatus(s.ctx, own); err != nil {
 			return err
@@ -174,6 +179,9 @@ func (s *store) replaceTopology(topology *nodev1.Topology) error {
 		return err
 	}
 	n.topology.Store(topology)
+	if topology.Version > previous.Version {
+		s.isMissingFromTrustedPlan.Store(false)
+	}
 	if format.GetVersion(topology) > format.GetReservedVersion(previous) {
 		s.transport.RepeatHandshakes()
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/leaders"
 	"github.com/dorellpay/onelog/internal/shard"
@@ -25,6 +26,8 @@ type hostedReplica struct {
 	publishedTerm uint64
 	// suspended is set while a snapshot or an erasure replaces the replica.
 	suspended bool
+	// awaitsEpoch is set from a trust below format.EpochVersion until the cluster has that version.
+	awaitsEpoch bool
 	// recoveredIndex is the flushed index at the start, and replayedCount the entries after it.
 	recoveredIndex, replayedCount uint64
 }
@@ -129,6 +132,20 @@ func (w *worker) applyTopology() {
 			w.markDirty(hosted)
 		}
 		w.continueKeptHistory(hosted)
+		w.beginAwaitedEpoch(hosted)
+	}
+}
+
+// beginAwaitedEpoch makes the history of a trusted metadata group later than the lost one, whose revocations would stop it.
+func (w *worker) beginAwaitedEpoch(hosted *hostedReplica) {
+	if !hosted.awaitsEpoch {
+		return
+	}
+	if epochTime := w.store.getEpochTime(); !epochTime.IsZero() {
+		if hosted.awaitsEpoch = false; format.GetEpoch(hosted.GetTerm()) == 0 {
+			hosted.RaiseTerm(format.ChooseNextEpoch(hosted.GetTerm(), epochTime))
+			w.markDirty(hosted)
+		}
 	}
 }
 

@@ -52,6 +52,7 @@ func (n *Node) getStatus(ctx context.Context, request *nodev1.GetStatusRequest) 
 			return nil, errStoreClosed
 		}
 		s.addStoreStatus(status)
+		status.IsMissingFromTrustedPlan = s.isMissingFromTrustedPlan.Load()
 		if !request.OmitLoad {
 			status.Load = s.getLoad()
 		}

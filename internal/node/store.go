@@ -35,6 +35,8 @@ var errStoreClosed = errors.New("the store is closed")
 // store is an open log and engine, with the workers and connections that use them.
 type store struct {
 	witnesses witnessList
+	// isMissingFromTrustedPlan asks the controller to take the store back.
+	isMissingFromTrustedPlan atomic.Bool
 
 	node       *Node
 	config     *Config

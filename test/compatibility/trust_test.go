@@ -7,14 +7,17 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/format"
+	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/testkit/devtest"
+	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -75,6 +78,13 @@ func TestExternalTrustDisks_BeginsAHistoryOnDisksOfThePreviousRelease(t *testing
 	c.CommandBinary = current
 	c.RequireSuccess("trust-disks", "--accept-data-loss")
 	require.EqualValues(t, format.EpochVersion, readStatus().FormatVersion)
+	// Without an epoch, the revocations of a returning node would stop the metadata group.
+	devtest.WaitUntil(t, "an epoch of the metadata group", func() bool {
+		status, err := c.GetNodeStatus(t.Context(), trusted[0])
+		return err == nil && slices.ContainsFunc(status.Replicas, func(replica *nodev1.ReplicaStatus) bool {
+			return replica.ShardId == keyspace.MetadataShard && format.GetEpoch(replica.Term) > 0
+		})
+	})
 	require.Greater(t, putValue(), lostVersion)
 	// The shard expires its holds in the order of their deadlines.
 	putHold("later")

@@ -19,8 +19,13 @@ const MaxFormerStoreCount = 8
 // hasReturned reports whether status, which may be nil, comes from a former store that may serve again.
 func hasReturned(topology *nodev1.Topology, descriptor *nodev1.NodeDescriptor, status *nodev1.NodeStatus) bool {
 	storeID := status.GetNode().GetStoreId()
-	isTrusted := storeID != descriptor.StoreId && format.HasTrustedReplica(topology, status.GetReplicas())
+	isTrusted := storeID != descriptor.StoreId && isNeededAfterTrust(topology, status)
 	return (isTrusted || slices.Contains(descriptor.FormerStoreIds, storeID)) && !slices.Contains(topology.LostStoreIds, storeID)
+}
+
+// isNeededAfterTrust reports whether a store that topology does not list is missing only because trust-disks has accepted old disks.
+func isNeededAfterTrust(topology *nodev1.Topology, status *nodev1.NodeStatus) bool {
+	return status.GetIsMissingFromTrustedPlan() || format.HasTrustedReplica(topology, status.GetReplicas())
 }
 
 // replaceStore makes storeID, which differs from the descriptor's store, the current one.
@@ -52,7 +57,7 @@ func (p *Planner) adoptStore(node *nodeState, next *nodev1.NodeDescriptor) {
 		return
 	}
 	// The memberships of a trusted store are later than those that the planner has.
-	mayBeObsolete := !isNewStore && !format.HasTrustedReplica(p.plan.Topology, node.status.Replicas)
+	mayBeObsolete := !isNewStore && !isNeededAfterTrust(p.plan.Topology, node.status)
 	switch {
 	case reported.StoreId == next.StoreId:
 	case p.isKept(node):

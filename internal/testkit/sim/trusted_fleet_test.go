@@ -319,22 +319,43 @@ func TestTrustDisks_ContinuesAnEarlierTrustWithoutAConflict(t *testing.T) {
 	})
 }
 
-// The required behavior is that the node stays active.
-func TestExpectedFailure_TrustedPlanCondemnsNoStoreThatItHasMissed(t *testing.T) {
-	replaceIntactStore := func(f *trustedFleet) { f.replaceStores(f.intact[0]) }
+// runWithMissedStore replaces the store of an intact node replacementCount times before the loss, and starts that node after the fleet has changed.
+func runWithMissedStore(t *testing.T, replacementCount int, afterStart func(*trustedFleet)) {
+	replaceIntactStore := func(f *trustedFleet) {
+		for range replacementCount {
+			f.replaceStores(f.intact[0])
+		}
+	}
 	runTrustedFleet(t, 5, 1, replaceIntactStore, func(f *trustedFleet) {
 		// These changes raise the version of the plan above that of the intact nodes' topology.
-		for range 3 {
+		for range 3 * replacementCount {
 			f.replaceMachines(f.missing...)
 			time.Sleep(10 * time.Second)
 		}
 		f.monitor.allowRecovery(f.nodes...)
 		f.intact[0].startProcess()
 		time.Sleep(5 * time.Second)
-		require.Equal(f.t, nodev1.NodeStatus_STATE_DAMAGED, f.intact[0].requireStatus().State)
+		afterStart(f)
 		f.startNodes()
 		f.waitUntilHealthy()
 		f.requireValues()
+	})
+}
+
+func TestTrustDisks_TakesBackAStoreThatTheTrustedPlanHasMissed(t *testing.T) {
+	runWithMissedStore(t, 1, func(f *trustedFleet) {
+		status := f.intact[0].requireStatus()
+		require.Equal(f.t, nodev1.NodeStatus_STATE_ACTIVE, status.State)
+		f.startNodes()
+		f.waitUntilHealthy()
+		require.Equal(f.t, status.Node.StoreId, f.intact[0].requireStatus().Node.StoreId)
+	})
+}
+
+// The required behavior is that the node stays active.
+func TestExpectedFailure_TrustedPlanCondemnsNoStoreThatItHasMissed(t *testing.T) {
+	runWithMissedStore(t, 2, func(f *trustedFleet) {
+		require.Equal(f.t, nodev1.NodeStatus_STATE_DAMAGED, f.intact[0].requireStatus().State)
 	})
 }
 

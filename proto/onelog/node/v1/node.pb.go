@@ -2791,9 +2791,11 @@ type NodeStatus struct {
 	// That of the node's topology. After trust-disks it can exceed that of a higher topology_version.
 	FormatVersion uint32 `protobuf:"varint,91,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// That of the node's topology.
-	TrustNumber   uint64 `protobuf:"varint,95,opt,name=trust_number,json=trustNumber,proto3" json:"trust_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TrustNumber uint64 `protobuf:"varint,95,opt,name=trust_number,json=trustNumber,proto3" json:"trust_number,omitempty"`
+	// A newer topology names the predecessor of this store, because trust-disks has accepted a plan from before the replacement.
+	IsMissingFromTrustedPlan bool `protobuf:"varint,96,opt,name=is_missing_from_trusted_plan,json=isMissingFromTrustedPlan,proto3" json:"is_missing_from_trusted_plan,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -3090,6 +3092,13 @@ func (x *NodeStatus) GetTrustNumber() uint64 {
 		return x.TrustNumber
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetIsMissingFromTrustedPlan() bool {
+	if x != nil {
+		return x.IsMissingFromTrustedPlan
+	}
+	return false
 }
 
 // Load holds counters since the store was opened. The increase of a busy time,
@@ -5276,7 +5285,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x1cWRITE_REFUSAL_COMMIT_STALLED\x10\x04\x12\x1b\n" +
 	"\x17WRITE_REFUSAL_THROTTLED\x10\x05\x12!\n" +
 	"\x1dWRITE_REFUSAL_NO_CLUSTER_TIME\x10\x06\x12\x1f\n" +
-	"\x1bWRITE_REFUSAL_LEADER_CHANGE\x10\aJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\xf9\r\n" +
+	"\x1bWRITE_REFUSAL_LEADER_CHANGE\x10\aJ\x04\b<\x10=J\x04\b=\x10>J\x04\b>\x10?\"\xb9\x0e\n" +
 	"\n" +
 	"NodeStatus\x126\n" +
 	"\x05state\x18\x01 \x01(\x0e2 .onelog.node.v1.NodeStatus.StateR\x05state\x122\n" +
@@ -5324,7 +5333,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x15configured_cluster_id\x18G \x01(\x06R\x13configuredClusterId\x127\n" +
 	"\x17certificate_fingerprint\x18Z \x01(\fR\x16certificateFingerprint\x12%\n" +
 	"\x0eformat_version\x18[ \x01(\rR\rformatVersion\x12!\n" +
-	"\ftrust_number\x18_ \x01(\x04R\vtrustNumber\x1a;\n" +
+	"\ftrust_number\x18_ \x01(\x04R\vtrustNumber\x12>\n" +
+	"\x1cis_missing_from_trusted_plan\x18` \x01(\bR\x18isMissingFromTrustedPlan\x1a;\n" +
 	"\rCountersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"e\n" +

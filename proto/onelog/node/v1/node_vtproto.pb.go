@@ -853,6 +853,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.ConfiguredClusterId = m.ConfiguredClusterId
 	r.FormatVersion = m.FormatVersion
 	r.TrustNumber = m.TrustNumber
+	r.IsMissingFromTrustedPlan = m.IsMissingFromTrustedPlan
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaStatus, len(rhs))
 		for k, v := range rhs {
@@ -2951,6 +2952,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.TrustNumber != that.TrustNumber {
+		return false
+	}
+	if this.IsMissingFromTrustedPlan != that.IsMissingFromTrustedPlan {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6094,6 +6098,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsMissingFromTrustedPlan {
+		i--
+		if m.IsMissingFromTrustedPlan {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.TrustNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrustNumber))
 		i--
@@ -9180,6 +9196,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.TrustNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrustNumber))
+	}
+	if m.IsMissingFromTrustedPlan {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -16684,6 +16703,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 96:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMissingFromTrustedPlan", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMissingFromTrustedPlan = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27688,6 +27727,26 @@ func (m *NodeStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 96:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMissingFromTrustedPlan", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMissingFromTrustedPlan = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -61,6 +61,12 @@ func (x *Topology) CheckStoreIsCurrent(nodeID uint32, storeID uint64) error {
 	return nil
 }
 
+// UndoesReplacement reports whether the topology names a store that own, which is a node's earlier one, has replaced by storeID, and no recovery separates the two.
+func (x *Topology) UndoesReplacement(own *Topology, nodeID uint32, storeID uint64) bool {
+	descriptor := own.FindNode(nodeID)
+	return x.Version <= own.Version+RecoveryGap/2 && descriptor.GetStoreId() == storeID && slices.Contains(descriptor.FormerStoreIds, x.FindNode(nodeID).GetStoreId())
+}
+
 // FencesStore reports whether a recovery has excluded a store. It is false for a nil topology.
 func (x *Topology) FencesStore(nodeID uint32, storeID uint64) bool {
 	// A node ID that is not assigned yet was assigned by the lost metadata group.
