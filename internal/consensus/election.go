@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
@@ -31,6 +33,9 @@ type electionTimer struct {
 	answeredIDs      []uint64
 	longestRejection preVote
 	isDelegated      bool
+	// grantedIDs are the voters whose votes this candidate has counted in its term.
+	// disconnectedIDs are the others whose connection has changed in that term.
+	grantedIDs, disconnectedIDs []uint64
 }
 
 // refreshRole reads the role, the term and the leader from the library, and
@@ -39,7 +44,9 @@ func (g *Group) refreshRole() {
 	status := g.loadLibrary().BasicStatus()
 	termChanged, leaderChanged := status.GetTerm() != g.term, status.Lead != g.leaderID
 	g.role, g.term, g.leaderID = status.RaftState, status.GetTerm(), status.Lead
-	g.needsReady = true
+	if g.needsReady = true; termChanged {
+		g.election.grantedIDs, g.election.disconnectedIDs = nil, nil
+	}
 	if g.leader != nil && (termChanged || g.role != raft.StateLeader) {
 		g.endLeadership()
 	}
@@ -83,6 +90,14 @@ func (g *Group) scheduleCampaign() {
 	}
 	if g.election.ticksLeft == 0 && g.leaderID == 0 {
 		g.startCampaign()
+	}
+}
+
+// rescheduleCampaign never delays a running timer, because a peer's connection may change more often than that expires.
+func (g *Group) rescheduleCampaign() {
+	previousTicks := g.election.ticksLeft
+	if g.scheduleCampaign(); previousTicks > 0 && g.election.preVoteCount == 0 {
+		g.election.ticksLeft = min(g.election.ticksLeft, previousTicks)
 	}
 }
 
@@ -178,6 +193,30 @@ func (g *Group) handleVoteRequest(sender *member, m *wire.Message) {
 	}
 }
 
+func (g *Group) handleVoteResponse(sender *member, m *wire.Message) {
+	if e := &g.election; g.role == raft.StateCandidate && m.Term == g.term && !m.Reject {
+		if slices.Contains(e.disconnectedIDs, m.From) {
+			return
+		} else if !slices.Contains(e.grantedIDs, m.From) {
+			e.grantedIDs = append(e.grantedIDs, m.From)
+		}
+	}
+	g.stepMessage(sender, m, false)
+}
+
+// discardVote keeps the invariant that a candidate counts no vote of a voter whose connection has changed in its term. That
+// voter may return with a disk that lacks the vote. The campaign starts again only if it has counted that vote, or needs it.
+func (g *Group) discardVote(peer *member) {
+	e := &g.election
+	if !slices.Contains(e.disconnectedIDs, peer.id) {
+		e.disconnectedIDs = append(e.disconnectedIDs, peer.id)
+	}
+	mayGrant := func(voter *member) bool { return voter.isLive() && !slices.Contains(e.disconnectedIDs, voter.id) }
+	if slices.Contains(e.grantedIDs, peer.id) || !hasMajority(g.members, mayGrant) {
+		g.startCampaign()
+	}
+}
+
 // HandlePeerChange reacts to a new connection to a node (up), or the loss of one.
 func (g *Group) HandlePeerChange(link Link, up bool) {
 	peer := g.findMemberOnNode(link.GetNodeID())
@@ -211,15 +250,14 @@ func (g *Group) HandlePeerChange(link Link, up bool) {
 	case !up && g.findLink(g.leaderID) == link:
 		g.forgetLeader()
 	case peer != nil && g.role == raft.StateCandidate:
-		// This discards the votes so far. A voter may return with a disk that lacks its own.
-		g.startCampaign()
+		g.discardVote(peer)
 	case up && peer != nil && g.role == raft.StatePreCandidate:
-		g.scheduleCampaign()
+		g.rescheduleCampaign()
 	case !up && peer != nil && g.leaderID == 0 && g.election.preVoteCount+g.election.termCount == 0:
 		// The successor may have failed together with the leader.
-		g.scheduleCampaign()
+		g.rescheduleCampaign()
 	case !up && peer != nil && g.leaderID == 0 && g.term == g.election.transferTerm && peer.id == g.hardState.Vote:
 		// The target of the transfer has failed before its first entry.
-		g.scheduleCampaign()
+		g.rescheduleCampaign()
 	}
 }

@@ -100,6 +100,7 @@ func (l testLink) GetFlags() transport.Flags {
 func (l testLink) GetNodeID() uint32        { return l.nodeID }
 func (l testLink) GetStream(uint32) *Stream { return nil }
 func (l testLink) Require()                 {}
+func (l testLink) Disconnect()              {}
 func (l testLink) IsCongested() bool        { return l.group.isCongested }
 func (l testLink) IsQueueFull() bool        { return l.group.hasFullLinks }
 func (l testLink) IsSuspect() bool          { return false }

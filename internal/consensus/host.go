@@ -17,6 +17,8 @@ type Link interface {
 	GetStream(shard uint32) *Stream
 	GetNodeID() uint32
 	Require()
+	// Disconnect closes the current connection soon, and drops its queued messages.
+	Disconnect()
 	GetLiveStoreID() uint64
 	// FindSighting returns the latest log position that a store has announced to this node.
 	FindSighting(storeID uint64) (position logstore.Position, found bool)

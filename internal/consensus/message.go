@@ -76,7 +76,7 @@ func (g *Group) HandleMessage(link Link, m *wire.Message) {
 	case kindPreVoteResponse:
 		g.handlePreVoteResponse(sender, m)
 	case kindVoteResponse:
-		g.stepMessage(sender, m, false)
+		g.handleVoteResponse(sender, m)
 	case wire.KindCampaign:
 		g.handleCampaignRequest(m)
 	case kindTimeoutNow:

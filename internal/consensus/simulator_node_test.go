@@ -287,6 +287,7 @@ type simLink struct {
 func (l *simLink) SendMessage(m *wire.Message) { l.frame = wire.AppendMessage(l.frame, m) }
 func (l *simLink) GetNodeID() uint32           { return l.nodeID }
 func (l *simLink) Require()                    {}
+func (l *simLink) Disconnect()                 {}
 func (l *simLink) IsQueueFull() bool           { return l.worker.node.simulator.random.IntN(32) == 0 }
 func (l *simLink) IsCongested() bool           { return l.nodeID%2 == 0 }
 func (l *simLink) IsSuspect() bool             { return l.GetLiveStoreID() == 0 }

@@ -102,6 +102,9 @@ func (g *Group) tickTransfer() (busy bool) {
 			t.ticks++
 		}
 		if target := g.findMemberOnNode(t.nodeID); target == nil || !target.isLive() || t.ticks >= stableTicks || (!t.started && t.ticks > retryTicks) {
+			if t.drainTicks == maxDrainTicks && !t.started {
+				g.discardQueuedEntries()
+			}
 			*t = transfer{cooldownTicks: stableTicks}
 		}
 		return true
@@ -121,6 +124,20 @@ func (g *Group) tickTransfer() (busy bool) {
 	}
 	// The preferred leader may not reach a learner that this one is rebuilding.
 	return g.tickCutLink() || g.hasLiveLearner() || g.tickPreferredMembers(isThrottled) || isThrottled
+}
+
+// discardQueuedEntries ends the leadership of an unfit node whose entries do not drain, if its followers can elect another
+// leader. Any message would wait behind those entries, so it closes the connections. See journal/slow-link-keeps-leader.md.
+func (g *Group) discardQueuedEntries() {
+	canSucceed := func(voter *member) bool { return g.canLead(voter, g.hardState.Commit) && g.reachesMajority(voter) }
+	if !g.host.IsUnfit() || !hasMajority(g.members, canSucceed) {
+		return
+	}
+	for index := range g.members {
+		if link := g.members[index].link; link != nil {
+			link.Disconnect()
+		}
+	}
 }
 
 func (g *Group) hasDisconnectedVoter() bool {

@@ -63,6 +63,7 @@ func (h *testHost) SendMessage(m *wire.Message)        { h.group.messages = appe
 func (h *testHost) GetStream(uint32) *consensus.Stream { return nil }
 func (h *testHost) GetNodeID() uint32                  { return h.nodeID }
 func (h *testHost) Require()                           {}
+func (h *testHost) Disconnect()                        {}
 func (h *testHost) GetLiveStoreID() uint64             { return testStoreID }
 func (h *testHost) GetFlags() transport.Flags          { return h.flags }
 func (h *testHost) IsQueueFull() bool                  { return false }

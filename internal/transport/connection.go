@@ -29,7 +29,9 @@ type connection struct {
 	frameTime, silentSince, checkTime time.Duration
 	// isSilent is set from half of silenceTimeout on.
 	isSilent atomic.Bool
-	flags    atomic.Uint32
+	// mustClose is set by Peer.Disconnect.
+	mustClose atomic.Bool
+	flags     atomic.Uint32
 	// isVerified is set once the peer has compared its sighting of this store, if it has one.
 	isVerified atomic.Bool
 	// hasReceivedFrame is set once the peer has completed the handshake too.

@@ -58,6 +58,13 @@ func (p *Peer) Require() {
 	}
 }
 
+// Disconnect closes the current connection at the next tick, which drops its queued messages.
+func (p *Peer) Disconnect() {
+	if c := p.connection.Load(); c != nil {
+		c.mustClose.Store(true)
+	}
+}
+
 func (p *Peer) isRequired() bool { return p.transport.tickCount.Load() < p.requiredUntil.Load() }
 
 // GetLiveStoreID returns the ID of the peer's store, or 0 while the peer is down.
@@ -202,7 +209,7 @@ func (p *Peer) checkSilence(now, stall time.Duration) (deadline time.Duration) {
 func (p *Peer) renewConnection() {
 	switch c := p.connection.Load(); {
 	case c == nil:
-	case p.transport.isBlocked.Load() || c.hasOutdatedHello() || (!p.isRequired() && Flags(c.flags.Load())&flagRequired == 0):
+	case p.transport.isBlocked.Load() || c.mustClose.Load() || c.hasOutdatedHello() || (!p.isRequired() && Flags(c.flags.Load())&flagRequired == 0):
 		p.detachConnection(c)
 	default:
 		c.sendHeartbeat()

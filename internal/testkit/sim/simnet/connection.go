@@ -77,6 +77,9 @@ func (p *pipe) sendSegment(data []byte, port string) {
 	if arrivalTime := time.Now().Add(latency); arrivalTime.After(p.lastArrivalTime) {
 		p.lastArrivalTime = arrivalTime
 	}
+	if hostFaults.BytesPerSecond > 0 {
+		p.lastArrivalTime = p.lastArrivalTime.Add(time.Duration(len(data)) * time.Second / time.Duration(hostFaults.BytesPerSecond))
+	}
 	arrivalTime := p.lastArrivalTime
 	p.writeCount++
 	if faults := f.frameFaults; faults.Port == port && p.writeCount > faults.HandshakeWriteCount {

@@ -43,6 +43,8 @@ type HostFaults struct {
 	// A Write of more than MaxWriteSize bytes on a connection to LimitedPort stalls it for an hour, like a wrong MTU.
 	MaxWriteSize int
 	LimitedPort  string
+	// BytesPerSecond limits each connection, unless it is 0.
+	BytesPerSecond int
 }
 
 // RetransmissionTimeout is the minimum of Linux.
