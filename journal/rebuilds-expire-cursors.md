@@ -1,16 +1,28 @@
 ---
 kind: bug
 area: feed
-status: open
+status: current
 ---
-# Rebuilding all of a shard's nodes in turn expires a young cursor
+# Rebuilding all of a shard's nodes in turn expired a young cursor
 
-An independent check by a model stopped a consumer, and emptied three nodes in turn. `status --check` passed before each, and the cursor of 25 s had expired. A rebuilt replica starts at a snapshot, so the last disk had the last copy of the earlier log.
-Unlike a move, the controller does not choose when that disk goes. No option was built:
+An independent check by a model stopped a consumer, and emptied three nodes in turn. `status --check` passed before each, and the cursor of 25 s had expired. A rebuilt replica started at a snapshot, so the last disk had the last copy of the earlier log.
+Unlike a move, the controller does not choose when that disk goes.
 
-| Option | Obstacle |
+| Option | Outcome |
 |---|---|
-| A snapshot carries the retained log | The only complete fix. It adds up to the retention budget to a rebuild, and the log would need entries below its snapshot |
 | `status --check` fails while one replica is the last with retained entries | The nodes know no readers, so it would also fail for five minutes beside a consumer that has caught up |
+| A file of its own for the earlier entries | It needs its own budget, purge and reader |
+| Every snapshot carries the retained log | With an archive, each rebuild would copy five minutes of log before it restores the redundancy |
+| **A new replica copies it unless a majority has it** | Chosen. The first of several rebuilds normally copies nothing |
 
-The repair page now tells the operator to let readers catch up. `TestExpectedFailure_CursorOutlastsRebuildsOfAllReplicas` shows the bug.
+The first guess was that the log cannot have entries below its snapshot. It always has: those between the truncated and the flushed index. So the copy is a reset at an earlier index and ordinary appends, between the installation and the start of the replica.
+No format changes, and a crash leaves a log that ends before the tables, which a start already resets. `GetRetainedLog` is new, and a node of `992f56b7` counts as lacking the entries.
+
+On three processes with 200 MB of retained log and a running writer, each rebuild took 2.2 s, the logs then had 25, 225 and 225 MB, and the feed had all 9,584 changes.
+
+**Cost.** Each new replica makes one call to each voter. A copy takes up to the retention budget at the snapshot rate, and begins a new lease of five minutes. Logs that are being truncated take turns in having the earliest entry, so then the first rebuild can copy too.
+Copied entries may have values that were erased since, so their purge counts from the copy. Omitting the entries up to the last erasure would have expired the cursors that need that erasure.
+
+**Not fixed.** A copy that a crash or an error has interrupted is not repeated, because the replica has then started, and its log cannot grow at the front. That is a known issue with an expected failure.
+
+`TestFeed_KeepsItsCursorWhileAllReplicasAreRebuilt` and `TestArchive_HasNoGapIfAllReplicasAreRebuiltWhileItIsStopped` replace the earlier expected failure, with the mutation `rebuild_omits_retained_entries`.

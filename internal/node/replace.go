@@ -84,7 +84,14 @@ func (w *worker) finishReplacement(shard uint32, next *nodev1.AppliedState) erro
 		w.batch.Remove(shard)
 		return nil
 	}
-	hosted, err := w.addReplica(shard, next, w.resetLog(shard, next, hardState))
+	// The log of a new replica can only be a copy of retained entries.
+	stored := w.store.log.GetDurableLog(shard)
+	if !isCreated || stored.ReplicaID != next.ReplicaId || !stored.ContainsEntry(next.Index, next.Term) {
+		stored = w.resetLog(shard, next, hardState)
+	} else {
+		w.store.log.SetFlushedIndex(shard, next.Index)
+	}
+	hosted, err := w.addReplica(shard, next, stored)
 	if err == nil {
 		if hosted.evidence.isCreated = isCreated; isCreated {
 			// The tables name a replica before any frame does, so no lost frame was of this one.

@@ -184,6 +184,12 @@ func (v *service) ReadLogTail(request *nodev1.ReplicaRequest, stream nodev1.Node
 	return err
 }
 
+func (v *service) GetRetainedLog(ctx context.Context, request *nodev1.ReplicaRequest) (*nodev1.RetainedLog, error) {
+	return runOnStore(ctx, v.node, func(ctx context.Context, _ context.CancelCauseFunc, s *store) (*nodev1.RetainedLog, error) {
+		return s.transfers.GetRetainedLog(ctx, request)
+	})
+}
+
 func (v *service) ReadShard(request *nodev1.ShardRequest, stream nodev1.Node_ReadShardServer) error {
 	_, err := runOnStore(stream.Context(), v.node, func(ctx context.Context, abort context.CancelCauseFunc, s *store) (*nodev1.Empty, error) {
 		if err := s.checkShard(request.ShardId); err != nil {

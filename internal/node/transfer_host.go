@@ -11,6 +11,7 @@ import (
 	"github.com/dorellpay/onelog/internal/node/transfer"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/storage/engine"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
 
@@ -20,7 +21,7 @@ type transferHost struct{ *store }
 // newTransferService requires the engine and the transport.
 func newTransferService(s *store) *transfer.Service {
 	return transfer.NewService(transfer.Config{
-		Host: transferHost{s}, Peers: s.peers, Engine: s.engine, Logger: s.logger, Identity: s.identity, Counters: &s.node.metrics.transfers,
+		Host: transferHost{s}, Peers: s.peers, Engine: s.engine, Log: s.log, Logger: s.logger, Identity: s.identity, Counters: &s.node.metrics.transfers,
 		ShardCount: s.shardCount, Rate: s.config.SnapshotRate, MaxFlushSize: s.workers[0].flusher.shardTrigger.memtable,
 	})
 }
@@ -82,6 +83,22 @@ func (h transferHost) InstallSnapshot(
 			return next, err
 		}, advance)
 	})
+}
+
+func (h transferHost) WriteNewLog(ctx context.Context, shard uint32, addRecords func(*logstore.Batch)) error {
+	w := h.getWorker(shard)
+	// The worker's batch may have earlier records of the shard. The call must not outlast the installation, so ctx does not end it.
+	ticket, err := callWorker(h.ctx, w, func() (uint64, error) {
+		if w.shards[shard] != nil || w.unloaded[shard] != nil {
+			return 0, transfer.ErrHasReplica
+		}
+		addRecords(&w.batch)
+		return w.submitBatch(), nil
+	})
+	if err != nil {
+		return err
+	}
+	return h.log.WaitDurable(ctx, ticket)
 }
 
 func (h transferHost) CheckReadError(err error) error { return h.checkReadError(err) }

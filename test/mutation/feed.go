@@ -36,6 +36,11 @@ var feedMutations = []mutation{
 		tests:        listFeedTest("KeepsItsCursorWhileAllReplicasMove"),
 	},
 	{
+		name:         "rebuild_omits_retained_entries",
+		replacements: []replacement{{"internal/node/transfer/retained_log.go", "2*completeCount > replicaCount", "2*completeCount >= replicaCount-1"}},
+		tests:        listFeedTest("KeepsItsCursorWhileAllReplicasAreRebuilt/3"),
+	},
+	{
 		name:         "reader_abandons_retaining_node",
 		replacements: []replacement{{"internal/logreader/source.go", "mayBeRetained = true", "mayBeRetained = false"}},
 		tests:        listFeedTest("KeepsItsCursorWhileTheLastReplicaFromBeforeAMoveIsDown/reader"),

@@ -145,7 +145,9 @@ func (s *Service) pullSnapshot(ctx context.Context, abort context.CancelCauseFun
 			return chunks.Recv()
 		}, transferTimeout, abort)
 		err = s.installSnapshot(ctx, target, snapshot.ObserveState(receive, tail.startReceiving), func(installed *nodev1.AppliedState) *nodev1.AppliedState {
-			return tail.applyEntries(installed, reportProgress)
+			flushed := tail.applyEntries(installed, reportProgress)
+			s.copyRetainedLog(ctx, target, flushed, reportProgress)
+			return flushed
 		})
 	}
 	if err != nil {

@@ -29,6 +29,7 @@ import (
 	"github.com/dorellpay/onelog/internal/shard"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/storage/engine"
+	"github.com/dorellpay/onelog/internal/storage/logstore"
 	"github.com/dorellpay/onelog/internal/transport"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -65,6 +66,8 @@ type Host interface {
 	InstallSnapshot(
 		ctx context.Context, target *nodev1.SnapshotTarget, state *nodev1.AppliedState, installer *engine.Installer, advance AdvanceFunc,
 	) error
+	// WriteNewLog makes the records of addRecords durable, during an AdvanceFunc. It returns ErrHasReplica unless the node has no replica of shard.
+	WriteNewLog(ctx context.Context, shard uint32, addRecords func(*logstore.Batch)) error
 	// CheckReadError returns err, after it has acted on any damage that err shows.
 	CheckReadError(err error) error
 }
@@ -77,6 +80,7 @@ type Config struct {
 	Host       Host
 	Peers      *Peers
 	Engine     *engine.Engine
+	Log        *logstore.Store
 	Logger     *slog.Logger
 	Identity   *nodev1.Identity
 	Counters   *Counters

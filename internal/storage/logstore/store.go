@@ -222,6 +222,17 @@ func (s *Store) GetDurableEnd(shard uint32) (replicaID, lastIndex uint64) {
 	return 0, 0
 }
 
+// GetDurableLog returns a shard's log as it is now, or the zero value.
+func (s *Store) GetDurableLog(shard uint32) (log ShardLog) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if state := s.index.shards[shard]; state != nil {
+		log = state.ShardLog
+		log.Terms = slices.Clone(log.Terms)
+	}
+	return log
+}
+
 // GetNodeState returns the node state as it was at Open.
 func (s *Store) GetNodeState() []byte { return s.initialNodeState }
 

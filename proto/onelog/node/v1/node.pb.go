@@ -305,7 +305,7 @@ func (x CutRequest_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CutRequest_Step.Descriptor instead.
 func (CutRequest_Step) EnumDescriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{42, 0}
 }
 
 type Empty struct {
@@ -3934,6 +3934,68 @@ func (x *ShardRequest) GetCondition() *RecoveryCondition {
 	return nil
 }
 
+type RetainedLog struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in ReplicaStatus.
+	FirstIndex         uint64 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	FirstRetainedIndex uint64 `protobuf:"varint,2,opt,name=first_retained_index,json=firstRetainedIndex,proto3" json:"first_retained_index,omitempty"`
+	// The term of the entry before first_retained_index.
+	PreviousTerm  uint64 `protobuf:"varint,3,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetainedLog) Reset() {
+	*x = RetainedLog{}
+	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainedLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainedLog) ProtoMessage() {}
+
+func (x *RetainedLog) ProtoReflect() protoreflect.Message {
+	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainedLog.ProtoReflect.Descriptor instead.
+func (*RetainedLog) Descriptor() ([]byte, []int) {
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *RetainedLog) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+func (x *RetainedLog) GetFirstRetainedIndex() uint64 {
+	if x != nil {
+		return x.FirstRetainedIndex
+	}
+	return 0
+}
+
+func (x *RetainedLog) GetPreviousTerm() uint64 {
+	if x != nil {
+		return x.PreviousTerm
+	}
+	return 0
+}
+
 type RetainLogRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId uint64                 `protobuf:"fixed64,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -3949,7 +4011,7 @@ type RetainLogRequest struct {
 
 func (x *RetainLogRequest) Reset() {
 	*x = RetainLogRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3961,7 +4023,7 @@ func (x *RetainLogRequest) String() string {
 func (*RetainLogRequest) ProtoMessage() {}
 
 func (x *RetainLogRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[40]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3974,7 +4036,7 @@ func (x *RetainLogRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainLogRequest.ProtoReflect.Descriptor instead.
 func (*RetainLogRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{40}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RetainLogRequest) GetClusterId() uint64 {
@@ -4018,7 +4080,7 @@ type CutRequest struct {
 
 func (x *CutRequest) Reset() {
 	*x = CutRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4030,7 +4092,7 @@ func (x *CutRequest) String() string {
 func (*CutRequest) ProtoMessage() {}
 
 func (x *CutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[41]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4043,7 +4105,7 @@ func (x *CutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutRequest.ProtoReflect.Descriptor instead.
 func (*CutRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{41}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *CutRequest) GetClusterId() uint64 {
@@ -4089,7 +4151,7 @@ type CutResponse struct {
 
 func (x *CutResponse) Reset() {
 	*x = CutResponse{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4101,7 +4163,7 @@ func (x *CutResponse) String() string {
 func (*CutResponse) ProtoMessage() {}
 
 func (x *CutResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[42]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4114,7 +4176,7 @@ func (x *CutResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutResponse.ProtoReflect.Descriptor instead.
 func (*CutResponse) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{42}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *CutResponse) GetPositions() []*CutPosition {
@@ -4158,7 +4220,7 @@ type CutPosition struct {
 
 func (x *CutPosition) Reset() {
 	*x = CutPosition{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4170,7 +4232,7 @@ func (x *CutPosition) String() string {
 func (*CutPosition) ProtoMessage() {}
 
 func (x *CutPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[43]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4183,7 +4245,7 @@ func (x *CutPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutPosition.ProtoReflect.Descriptor instead.
 func (*CutPosition) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{43}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *CutPosition) GetShardId() uint32 {
@@ -4234,7 +4296,7 @@ type SnapshotTarget struct {
 
 func (x *SnapshotTarget) Reset() {
 	*x = SnapshotTarget{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4246,7 +4308,7 @@ func (x *SnapshotTarget) String() string {
 func (*SnapshotTarget) ProtoMessage() {}
 
 func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[44]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4259,7 +4321,7 @@ func (x *SnapshotTarget) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTarget.ProtoReflect.Descriptor instead.
 func (*SnapshotTarget) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{44}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SnapshotTarget) GetClusterId() uint64 {
@@ -4328,7 +4390,7 @@ type InstallProgress struct {
 
 func (x *InstallProgress) Reset() {
 	*x = InstallProgress{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4340,7 +4402,7 @@ func (x *InstallProgress) String() string {
 func (*InstallProgress) ProtoMessage() {}
 
 func (x *InstallProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[45]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4353,7 +4415,7 @@ func (x *InstallProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InstallProgress.ProtoReflect.Descriptor instead.
 func (*InstallProgress) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{45}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *InstallProgress) GetIsPulling() bool {
@@ -4377,7 +4439,7 @@ type ReplicaRequest struct {
 
 func (x *ReplicaRequest) Reset() {
 	*x = ReplicaRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4389,7 +4451,7 @@ func (x *ReplicaRequest) String() string {
 func (*ReplicaRequest) ProtoMessage() {}
 
 func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[46]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4402,7 +4464,7 @@ func (x *ReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaRequest.ProtoReflect.Descriptor instead.
 func (*ReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{46}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ReplicaRequest) GetClusterId() uint64 {
@@ -4455,7 +4517,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4467,7 +4529,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[47]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4480,7 +4542,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{47}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *Repair) GetLastKey() []byte {
@@ -4521,7 +4583,7 @@ type RepairPage struct {
 
 func (x *RepairPage) Reset() {
 	*x = RepairPage{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4533,7 +4595,7 @@ func (x *RepairPage) String() string {
 func (*RepairPage) ProtoMessage() {}
 
 func (x *RepairPage) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[48]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4546,7 +4608,7 @@ func (x *RepairPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage.ProtoReflect.Descriptor instead.
 func (*RepairPage) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{48}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RepairPage) GetState() *AppliedState {
@@ -4597,7 +4659,7 @@ type EntryBatch struct {
 
 func (x *EntryBatch) Reset() {
 	*x = EntryBatch{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4609,7 +4671,7 @@ func (x *EntryBatch) String() string {
 func (*EntryBatch) ProtoMessage() {}
 
 func (x *EntryBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[49]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4622,7 +4684,7 @@ func (x *EntryBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EntryBatch.ProtoReflect.Descriptor instead.
 func (*EntryBatch) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{49}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *EntryBatch) GetFirstIndex() uint64 {
@@ -4662,7 +4724,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[50]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4674,7 +4736,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[50]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4687,7 +4749,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{50}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SnapshotChunk) GetTarget() *SnapshotTarget {
@@ -4737,7 +4799,7 @@ type GetChecksumRequest struct {
 
 func (x *GetChecksumRequest) Reset() {
 	*x = GetChecksumRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[51]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4749,7 +4811,7 @@ func (x *GetChecksumRequest) String() string {
 func (*GetChecksumRequest) ProtoMessage() {}
 
 func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[51]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4762,7 +4824,7 @@ func (x *GetChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChecksumRequest.ProtoReflect.Descriptor instead.
 func (*GetChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{51}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *GetChecksumRequest) GetShardId() uint32 {
@@ -4797,7 +4859,7 @@ type Checksum struct {
 
 func (x *Checksum) Reset() {
 	*x = Checksum{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[52]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4809,7 +4871,7 @@ func (x *Checksum) String() string {
 func (*Checksum) ProtoMessage() {}
 
 func (x *Checksum) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[52]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4822,7 +4884,7 @@ func (x *Checksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Checksum.ProtoReflect.Descriptor instead.
 func (*Checksum) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{52}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *Checksum) GetIndex() uint64 {
@@ -4856,7 +4918,7 @@ type AcceptWallClockRequest struct {
 
 func (x *AcceptWallClockRequest) Reset() {
 	*x = AcceptWallClockRequest{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[53]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4868,7 +4930,7 @@ func (x *AcceptWallClockRequest) String() string {
 func (*AcceptWallClockRequest) ProtoMessage() {}
 
 func (x *AcceptWallClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[53]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4881,7 +4943,7 @@ func (x *AcceptWallClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptWallClockRequest.ProtoReflect.Descriptor instead.
 func (*AcceptWallClockRequest) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{53}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *AcceptWallClockRequest) GetEndsEarlyTtls() bool {
@@ -4905,7 +4967,7 @@ type RepairPage_Entry struct {
 
 func (x *RepairPage_Entry) Reset() {
 	*x = RepairPage_Entry{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[61]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4917,7 +4979,7 @@ func (x *RepairPage_Entry) String() string {
 func (*RepairPage_Entry) ProtoMessage() {}
 
 func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[61]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4930,7 +4992,7 @@ func (x *RepairPage_Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage_Entry.ProtoReflect.Descriptor instead.
 func (*RepairPage_Entry) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{48, 0}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{49, 0}
 }
 
 func (x *RepairPage_Entry) GetKey() []byte {
@@ -4967,7 +5029,7 @@ type RepairPage_Gap struct {
 
 func (x *RepairPage_Gap) Reset() {
 	*x = RepairPage_Gap{}
-	mi := &file_onelog_node_v1_node_proto_msgTypes[62]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4979,7 +5041,7 @@ func (x *RepairPage_Gap) String() string {
 func (*RepairPage_Gap) ProtoMessage() {}
 
 func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_onelog_node_v1_node_proto_msgTypes[62]
+	mi := &file_onelog_node_v1_node_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4992,7 +5054,7 @@ func (x *RepairPage_Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairPage_Gap.ProtoReflect.Descriptor instead.
 func (*RepairPage_Gap) Descriptor() ([]byte, []int) {
-	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{48, 1}
+	return file_onelog_node_v1_node_proto_rawDescGZIP(), []int{49, 1}
 }
 
 func (x *RepairPage_Gap) GetFirstKey() []byte {
@@ -5424,7 +5486,12 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x14\n" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12?\n" +
 	"\tcondition\x18\n" +
-	" \x01(\v2!.onelog.node.v1.RecoveryConditionR\tcondition\"\xf6\x01\n" +
+	" \x01(\v2!.onelog.node.v1.RecoveryConditionR\tcondition\"\x85\x01\n" +
+	"\vRetainedLog\x12\x1f\n" +
+	"\vfirst_index\x18\x01 \x01(\x04R\n" +
+	"firstIndex\x120\n" +
+	"\x14first_retained_index\x18\x02 \x01(\x04R\x12firstRetainedIndex\x12#\n" +
+	"\rprevious_term\x18\x03 \x01(\x04R\fpreviousTerm\"\xf6\x01\n" +
 	"\x10RetainLogRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +
@@ -5527,7 +5594,7 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\bchecksum\x18\x02 \x01(\x06R\bchecksum\x12!\n" +
 	"\frecord_count\x18\x03 \x01(\x04R\vrecordCount\"@\n" +
 	"\x16AcceptWallClockRequest\x12&\n" +
-	"\x0fends_early_ttls\x18\x01 \x01(\bR\rendsEarlyTtls2\x87\r\n" +
+	"\x0fends_early_ttls\x18\x01 \x01(\bR\rendsEarlyTtls2\xd6\r\n" +
 	"\x04Node\x12I\n" +
 	"\tGetStatus\x12 .onelog.node.v1.GetStatusRequest\x1a\x1a.onelog.node.v1.NodeStatus\x12A\n" +
 	"\vPrepareJoin\x12\x1b.onelog.node.v1.JoinRequest\x1a\x15.onelog.node.v1.Empty\x12:\n" +
@@ -5545,7 +5612,8 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x0fInstallSnapshot\x12\x1d.onelog.node.v1.SnapshotChunk\x1a\x1f.onelog.node.v1.InstallProgress(\x010\x01\x12N\n" +
 	"\vReadReplica\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1d.onelog.node.v1.SnapshotChunk0\x01\x12L\n" +
 	"\x0eReadRepairPage\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1a.onelog.node.v1.RepairPage\x12K\n" +
-	"\vReadLogTail\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1a.onelog.node.v1.EntryBatch0\x01\x12D\n" +
+	"\vReadLogTail\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1a.onelog.node.v1.EntryBatch0\x01\x12M\n" +
+	"\x0eGetRetainedLog\x12\x1e.onelog.node.v1.ReplicaRequest\x1a\x1b.onelog.node.v1.RetainedLog\x12D\n" +
 	"\tRetainLog\x12 .onelog.node.v1.RetainLogRequest\x1a\x15.onelog.node.v1.Empty\x12J\n" +
 	"\tReadShard\x12\x1c.onelog.node.v1.ShardRequest\x1a\x1d.onelog.node.v1.SnapshotChunk0\x01\x12F\n" +
 	"\aTakeCut\x12\x1a.onelog.node.v1.CutRequest\x1a\x1b.onelog.node.v1.CutResponse(\x010\x01\x12G\n" +
@@ -5566,7 +5634,7 @@ func file_onelog_node_v1_node_proto_rawDescGZIP() []byte {
 }
 
 var file_onelog_node_v1_node_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_onelog_node_v1_node_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_onelog_node_v1_node_proto_goTypes = []any{
 	(NodeDescriptor_State)(0),           // 0: onelog.node.v1.NodeDescriptor.State
 	(ReplicaStatus_WriteRefusal)(0),     // 1: onelog.node.v1.ReplicaStatus.WriteRefusal
@@ -5613,44 +5681,45 @@ var file_onelog_node_v1_node_proto_goTypes = []any{
 	(*ReplicaPosition)(nil),             // 42: onelog.node.v1.ReplicaPosition
 	(*SetRecoveryTopologyRequest)(nil),  // 43: onelog.node.v1.SetRecoveryTopologyRequest
 	(*ShardRequest)(nil),                // 44: onelog.node.v1.ShardRequest
-	(*RetainLogRequest)(nil),            // 45: onelog.node.v1.RetainLogRequest
-	(*CutRequest)(nil),                  // 46: onelog.node.v1.CutRequest
-	(*CutResponse)(nil),                 // 47: onelog.node.v1.CutResponse
-	(*CutPosition)(nil),                 // 48: onelog.node.v1.CutPosition
-	(*SnapshotTarget)(nil),              // 49: onelog.node.v1.SnapshotTarget
-	(*InstallProgress)(nil),             // 50: onelog.node.v1.InstallProgress
-	(*ReplicaRequest)(nil),              // 51: onelog.node.v1.ReplicaRequest
-	(*Repair)(nil),                      // 52: onelog.node.v1.Repair
-	(*RepairPage)(nil),                  // 53: onelog.node.v1.RepairPage
-	(*EntryBatch)(nil),                  // 54: onelog.node.v1.EntryBatch
-	(*SnapshotChunk)(nil),               // 55: onelog.node.v1.SnapshotChunk
-	(*GetChecksumRequest)(nil),          // 56: onelog.node.v1.GetChecksumRequest
-	(*Checksum)(nil),                    // 57: onelog.node.v1.Checksum
-	(*AcceptWallClockRequest)(nil),      // 58: onelog.node.v1.AcceptWallClockRequest
-	nil,                                 // 59: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
-	nil,                                 // 60: onelog.node.v1.Topology.RetainingNodesEntry
-	nil,                                 // 61: onelog.node.v1.Topology.HistoryConflictsEntry
-	nil,                                 // 62: onelog.node.v1.NodeStatus.CountersEntry
-	nil,                                 // 63: onelog.node.v1.RecoveryCondition.ReplicasEntry
-	nil,                                 // 64: onelog.node.v1.RetainLogRequest.IndexesEntry
-	nil,                                 // 65: onelog.node.v1.CutResponse.LeaderNodeIdsEntry
-	(*RepairPage_Entry)(nil),            // 66: onelog.node.v1.RepairPage.Entry
-	(*RepairPage_Gap)(nil),              // 67: onelog.node.v1.RepairPage.Gap
-	(*Intent)(nil),                      // 68: onelog.node.v1.Intent
-	(*Decision)(nil),                    // 69: onelog.node.v1.Decision
-	(*Suspension)(nil),                  // 70: onelog.node.v1.Suspension
+	(*RetainedLog)(nil),                 // 45: onelog.node.v1.RetainedLog
+	(*RetainLogRequest)(nil),            // 46: onelog.node.v1.RetainLogRequest
+	(*CutRequest)(nil),                  // 47: onelog.node.v1.CutRequest
+	(*CutResponse)(nil),                 // 48: onelog.node.v1.CutResponse
+	(*CutPosition)(nil),                 // 49: onelog.node.v1.CutPosition
+	(*SnapshotTarget)(nil),              // 50: onelog.node.v1.SnapshotTarget
+	(*InstallProgress)(nil),             // 51: onelog.node.v1.InstallProgress
+	(*ReplicaRequest)(nil),              // 52: onelog.node.v1.ReplicaRequest
+	(*Repair)(nil),                      // 53: onelog.node.v1.Repair
+	(*RepairPage)(nil),                  // 54: onelog.node.v1.RepairPage
+	(*EntryBatch)(nil),                  // 55: onelog.node.v1.EntryBatch
+	(*SnapshotChunk)(nil),               // 56: onelog.node.v1.SnapshotChunk
+	(*GetChecksumRequest)(nil),          // 57: onelog.node.v1.GetChecksumRequest
+	(*Checksum)(nil),                    // 58: onelog.node.v1.Checksum
+	(*AcceptWallClockRequest)(nil),      // 59: onelog.node.v1.AcceptWallClockRequest
+	nil,                                 // 60: onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	nil,                                 // 61: onelog.node.v1.Topology.RetainingNodesEntry
+	nil,                                 // 62: onelog.node.v1.Topology.HistoryConflictsEntry
+	nil,                                 // 63: onelog.node.v1.NodeStatus.CountersEntry
+	nil,                                 // 64: onelog.node.v1.RecoveryCondition.ReplicasEntry
+	nil,                                 // 65: onelog.node.v1.RetainLogRequest.IndexesEntry
+	nil,                                 // 66: onelog.node.v1.CutResponse.LeaderNodeIdsEntry
+	(*RepairPage_Entry)(nil),            // 67: onelog.node.v1.RepairPage.Entry
+	(*RepairPage_Gap)(nil),              // 68: onelog.node.v1.RepairPage.Gap
+	(*Intent)(nil),                      // 69: onelog.node.v1.Intent
+	(*Decision)(nil),                    // 70: onelog.node.v1.Decision
+	(*Suspension)(nil),                  // 71: onelog.node.v1.Suspension
 }
 var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	0,  // 0: onelog.node.v1.NodeDescriptor.state:type_name -> onelog.node.v1.NodeDescriptor.State
-	59, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
+	60, // 1: onelog.node.v1.NodeDescriptor.former_positions:type_name -> onelog.node.v1.NodeDescriptor.FormerPositionsEntry
 	7,  // 2: onelog.node.v1.NodeDescriptor.adoption_token:type_name -> onelog.node.v1.AdoptionToken
 	6,  // 3: onelog.node.v1.Topology.nodes:type_name -> onelog.node.v1.NodeDescriptor
 	9,  // 4: onelog.node.v1.Topology.shards:type_name -> onelog.node.v1.Placement
 	14, // 5: onelog.node.v1.Topology.restore:type_name -> onelog.node.v1.Restore
 	13, // 6: onelog.node.v1.Topology.valid_replicas:type_name -> onelog.node.v1.ValidReplicas
 	12, // 7: onelog.node.v1.Topology.revoked_certificates:type_name -> onelog.node.v1.RevokedCertificate
-	60, // 8: onelog.node.v1.Topology.retaining_nodes:type_name -> onelog.node.v1.Topology.RetainingNodesEntry
-	61, // 9: onelog.node.v1.Topology.history_conflicts:type_name -> onelog.node.v1.Topology.HistoryConflictsEntry
+	61, // 8: onelog.node.v1.Topology.retaining_nodes:type_name -> onelog.node.v1.Topology.RetainingNodesEntry
+	62, // 9: onelog.node.v1.Topology.history_conflicts:type_name -> onelog.node.v1.Topology.HistoryConflictsEntry
 	8,  // 10: onelog.node.v1.Member.first_boot:type_name -> onelog.node.v1.LogPosition
 	15, // 11: onelog.node.v1.Membership.members:type_name -> onelog.node.v1.Member
 	19, // 12: onelog.node.v1.Membership.absences:type_name -> onelog.node.v1.Absence
@@ -5664,9 +5733,9 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	27, // 20: onelog.node.v1.AppliedState.rewind_bound:type_name -> onelog.node.v1.Rewind
 	24, // 21: onelog.node.v1.AppliedState.grace_bounds:type_name -> onelog.node.v1.GraceBound
 	25, // 22: onelog.node.v1.AppliedState.term_starts:type_name -> onelog.node.v1.TermStart
-	68, // 23: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
-	69, // 24: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
-	70, // 25: onelog.node.v1.AppliedState.suspension:type_name -> onelog.node.v1.Suspension
+	69, // 23: onelog.node.v1.AppliedState.intents:type_name -> onelog.node.v1.Intent
+	70, // 24: onelog.node.v1.AppliedState.decisions:type_name -> onelog.node.v1.Decision
+	71, // 25: onelog.node.v1.AppliedState.suspension:type_name -> onelog.node.v1.Suspension
 	23, // 26: onelog.node.v1.AppliedState.erasure_keys:type_name -> onelog.node.v1.ErasureKey
 	26, // 27: onelog.node.v1.AppliedState.membership_starts:type_name -> onelog.node.v1.MembershipStart
 	16, // 28: onelog.node.v1.ReplicaStatus.membership:type_name -> onelog.node.v1.Membership
@@ -5674,28 +5743,28 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	2,  // 30: onelog.node.v1.NodeStatus.state:type_name -> onelog.node.v1.NodeStatus.State
 	6,  // 31: onelog.node.v1.NodeStatus.node:type_name -> onelog.node.v1.NodeDescriptor
 	31, // 32: onelog.node.v1.NodeStatus.replicas:type_name -> onelog.node.v1.ReplicaStatus
-	62, // 33: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
+	63, // 33: onelog.node.v1.NodeStatus.counters:type_name -> onelog.node.v1.NodeStatus.CountersEntry
 	33, // 34: onelog.node.v1.NodeStatus.load:type_name -> onelog.node.v1.Load
 	8,  // 35: onelog.node.v1.NodeStatus.log_position:type_name -> onelog.node.v1.LogPosition
 	10, // 36: onelog.node.v1.JoinRequest.topology:type_name -> onelog.node.v1.Topology
 	3,  // 37: onelog.node.v1.ChangeMembershipRequest.action:type_name -> onelog.node.v1.ChangeMembershipRequest.Action
 	8,  // 38: onelog.node.v1.ChangeMembershipRequest.first_boot:type_name -> onelog.node.v1.LogPosition
 	16, // 39: onelog.node.v1.EraseReplicaRequest.membership:type_name -> onelog.node.v1.Membership
-	63, // 40: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
+	64, // 40: onelog.node.v1.RecoveryCondition.replicas:type_name -> onelog.node.v1.RecoveryCondition.ReplicasEntry
 	41, // 41: onelog.node.v1.SetRecoveryTopologyRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
 	10, // 42: onelog.node.v1.SetRecoveryTopologyRequest.topology:type_name -> onelog.node.v1.Topology
 	41, // 43: onelog.node.v1.ShardRequest.condition:type_name -> onelog.node.v1.RecoveryCondition
-	64, // 44: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
+	65, // 44: onelog.node.v1.RetainLogRequest.indexes:type_name -> onelog.node.v1.RetainLogRequest.IndexesEntry
 	4,  // 45: onelog.node.v1.CutRequest.step:type_name -> onelog.node.v1.CutRequest.Step
-	48, // 46: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
-	65, // 47: onelog.node.v1.CutResponse.leader_node_ids:type_name -> onelog.node.v1.CutResponse.LeaderNodeIdsEntry
+	49, // 46: onelog.node.v1.CutResponse.positions:type_name -> onelog.node.v1.CutPosition
+	66, // 47: onelog.node.v1.CutResponse.leader_node_ids:type_name -> onelog.node.v1.CutResponse.LeaderNodeIdsEntry
 	15, // 48: onelog.node.v1.SnapshotTarget.sources:type_name -> onelog.node.v1.Member
 	41, // 49: onelog.node.v1.SnapshotTarget.condition:type_name -> onelog.node.v1.RecoveryCondition
-	52, // 50: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
+	53, // 50: onelog.node.v1.ReplicaRequest.repair:type_name -> onelog.node.v1.Repair
 	22, // 51: onelog.node.v1.RepairPage.state:type_name -> onelog.node.v1.AppliedState
-	66, // 52: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
-	67, // 53: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
-	49, // 54: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
+	67, // 52: onelog.node.v1.RepairPage.entries:type_name -> onelog.node.v1.RepairPage.Entry
+	68, // 53: onelog.node.v1.RepairPage.gaps:type_name -> onelog.node.v1.RepairPage.Gap
+	50, // 54: onelog.node.v1.SnapshotChunk.target:type_name -> onelog.node.v1.SnapshotTarget
 	22, // 55: onelog.node.v1.SnapshotChunk.state:type_name -> onelog.node.v1.AppliedState
 	8,  // 56: onelog.node.v1.NodeDescriptor.FormerPositionsEntry.value:type_name -> onelog.node.v1.LogPosition
 	9,  // 57: onelog.node.v1.Topology.RetainingNodesEntry.value:type_name -> onelog.node.v1.Placement
@@ -5713,40 +5782,42 @@ var file_onelog_node_v1_node_proto_depIdxs = []int32{
 	39, // 69: onelog.node.v1.Node.TrustDisk:input_type -> onelog.node.v1.TrustDiskRequest
 	40, // 70: onelog.node.v1.Node.BeginRecovery:input_type -> onelog.node.v1.BeginRecoveryRequest
 	43, // 71: onelog.node.v1.Node.SetRecoveryTopology:input_type -> onelog.node.v1.SetRecoveryTopologyRequest
-	55, // 72: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
-	51, // 73: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
-	51, // 74: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
-	51, // 75: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
-	45, // 76: onelog.node.v1.Node.RetainLog:input_type -> onelog.node.v1.RetainLogRequest
-	44, // 77: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
-	46, // 78: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
-	44, // 79: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
-	56, // 80: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
-	58, // 81: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.AcceptWallClockRequest
-	32, // 82: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
-	5,  // 83: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
-	5,  // 84: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
-	5,  // 85: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
-	10, // 86: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
-	16, // 87: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
-	5,  // 88: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
-	5,  // 89: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
-	5,  // 90: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
-	5,  // 91: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
-	5,  // 92: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
-	5,  // 93: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
-	50, // 94: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
-	55, // 95: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
-	53, // 96: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
-	54, // 97: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
-	5,  // 98: onelog.node.v1.Node.RetainLog:output_type -> onelog.node.v1.Empty
-	55, // 99: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
-	47, // 100: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
-	57, // 101: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
-	57, // 102: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
-	5,  // 103: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
-	82, // [82:104] is the sub-list for method output_type
-	60, // [60:82] is the sub-list for method input_type
+	56, // 72: onelog.node.v1.Node.InstallSnapshot:input_type -> onelog.node.v1.SnapshotChunk
+	52, // 73: onelog.node.v1.Node.ReadReplica:input_type -> onelog.node.v1.ReplicaRequest
+	52, // 74: onelog.node.v1.Node.ReadRepairPage:input_type -> onelog.node.v1.ReplicaRequest
+	52, // 75: onelog.node.v1.Node.ReadLogTail:input_type -> onelog.node.v1.ReplicaRequest
+	52, // 76: onelog.node.v1.Node.GetRetainedLog:input_type -> onelog.node.v1.ReplicaRequest
+	46, // 77: onelog.node.v1.Node.RetainLog:input_type -> onelog.node.v1.RetainLogRequest
+	44, // 78: onelog.node.v1.Node.ReadShard:input_type -> onelog.node.v1.ShardRequest
+	47, // 79: onelog.node.v1.Node.TakeCut:input_type -> onelog.node.v1.CutRequest
+	44, // 80: onelog.node.v1.Node.StartChecksum:input_type -> onelog.node.v1.ShardRequest
+	57, // 81: onelog.node.v1.Node.GetChecksum:input_type -> onelog.node.v1.GetChecksumRequest
+	59, // 82: onelog.node.v1.Node.AcceptWallClock:input_type -> onelog.node.v1.AcceptWallClockRequest
+	32, // 83: onelog.node.v1.Node.GetStatus:output_type -> onelog.node.v1.NodeStatus
+	5,  // 84: onelog.node.v1.Node.PrepareJoin:output_type -> onelog.node.v1.Empty
+	5,  // 85: onelog.node.v1.Node.Join:output_type -> onelog.node.v1.Empty
+	5,  // 86: onelog.node.v1.Node.SetTopology:output_type -> onelog.node.v1.Empty
+	10, // 87: onelog.node.v1.Node.GetTopology:output_type -> onelog.node.v1.Topology
+	16, // 88: onelog.node.v1.Node.ChangeMembership:output_type -> onelog.node.v1.Membership
+	5,  // 89: onelog.node.v1.Node.TransferLeadership:output_type -> onelog.node.v1.Empty
+	5,  // 90: onelog.node.v1.Node.EraseReplica:output_type -> onelog.node.v1.Empty
+	5,  // 91: onelog.node.v1.Node.EraseStore:output_type -> onelog.node.v1.Empty
+	5,  // 92: onelog.node.v1.Node.TrustDisk:output_type -> onelog.node.v1.Empty
+	5,  // 93: onelog.node.v1.Node.BeginRecovery:output_type -> onelog.node.v1.Empty
+	5,  // 94: onelog.node.v1.Node.SetRecoveryTopology:output_type -> onelog.node.v1.Empty
+	51, // 95: onelog.node.v1.Node.InstallSnapshot:output_type -> onelog.node.v1.InstallProgress
+	56, // 96: onelog.node.v1.Node.ReadReplica:output_type -> onelog.node.v1.SnapshotChunk
+	54, // 97: onelog.node.v1.Node.ReadRepairPage:output_type -> onelog.node.v1.RepairPage
+	55, // 98: onelog.node.v1.Node.ReadLogTail:output_type -> onelog.node.v1.EntryBatch
+	45, // 99: onelog.node.v1.Node.GetRetainedLog:output_type -> onelog.node.v1.RetainedLog
+	5,  // 100: onelog.node.v1.Node.RetainLog:output_type -> onelog.node.v1.Empty
+	56, // 101: onelog.node.v1.Node.ReadShard:output_type -> onelog.node.v1.SnapshotChunk
+	48, // 102: onelog.node.v1.Node.TakeCut:output_type -> onelog.node.v1.CutResponse
+	58, // 103: onelog.node.v1.Node.StartChecksum:output_type -> onelog.node.v1.Checksum
+	58, // 104: onelog.node.v1.Node.GetChecksum:output_type -> onelog.node.v1.Checksum
+	5,  // 105: onelog.node.v1.Node.AcceptWallClock:output_type -> onelog.node.v1.Empty
+	83, // [83:106] is the sub-list for method output_type
+	60, // [60:83] is the sub-list for method input_type
 	60, // [60:60] is the sub-list for extension type_name
 	60, // [60:60] is the sub-list for extension extendee
 	0,  // [0:60] is the sub-list for field type_name
@@ -5764,7 +5835,7 @@ func file_onelog_node_v1_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_onelog_node_v1_node_proto_rawDesc), len(file_onelog_node_v1_node_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   63,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

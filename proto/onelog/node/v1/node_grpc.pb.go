@@ -35,6 +35,7 @@ const (
 	Node_ReadReplica_FullMethodName         = "/onelog.node.v1.Node/ReadReplica"
 	Node_ReadRepairPage_FullMethodName      = "/onelog.node.v1.Node/ReadRepairPage"
 	Node_ReadLogTail_FullMethodName         = "/onelog.node.v1.Node/ReadLogTail"
+	Node_GetRetainedLog_FullMethodName      = "/onelog.node.v1.Node/GetRetainedLog"
 	Node_RetainLog_FullMethodName           = "/onelog.node.v1.Node/RetainLog"
 	Node_ReadShard_FullMethodName           = "/onelog.node.v1.Node/ReadShard"
 	Node_TakeCut_FullMethodName             = "/onelog.node.v1.Node/TakeCut"
@@ -87,6 +88,8 @@ type NodeClient interface {
 	// ReadLogTail streams a replica's committed entries after the index, until the caller cancels.
 	// With repair, it sends one batch of durable entries, which may be uncommitted.
 	ReadLogTail(ctx context.Context, in *ReplicaRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[EntryBatch], error)
+	// GetRetainedLog describes the entries that a replica keeps for feeds and archives. A node of format version 5 lacks it.
+	GetRetainedLog(ctx context.Context, in *ReplicaRequest, opts ...grpc.CallOption) (*RetainedLog, error)
 	// RetainLog makes the node keep the entries that a reader lacks, within the retention budget, for five minutes.
 	RetainLog(ctx context.Context, in *RetainLogRequest, opts ...grpc.CallOption) (*Empty, error)
 	// ReadShard streams a linearizable snapshot. The node must lead the shard.
@@ -293,6 +296,16 @@ func (c *nodeClient) ReadLogTail(ctx context.Context, in *ReplicaRequest, opts .
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Node_ReadLogTailClient = grpc.ServerStreamingClient[EntryBatch]
 
+func (c *nodeClient) GetRetainedLog(ctx context.Context, in *ReplicaRequest, opts ...grpc.CallOption) (*RetainedLog, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RetainedLog)
+	err := c.cc.Invoke(ctx, Node_GetRetainedLog_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *nodeClient) RetainLog(ctx context.Context, in *RetainLogRequest, opts ...grpc.CallOption) (*Empty, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(Empty)
@@ -409,6 +422,8 @@ type NodeServer interface {
 	// ReadLogTail streams a replica's committed entries after the index, until the caller cancels.
 	// With repair, it sends one batch of durable entries, which may be uncommitted.
 	ReadLogTail(*ReplicaRequest, grpc.ServerStreamingServer[EntryBatch]) error
+	// GetRetainedLog describes the entries that a replica keeps for feeds and archives. A node of format version 5 lacks it.
+	GetRetainedLog(context.Context, *ReplicaRequest) (*RetainedLog, error)
 	// RetainLog makes the node keep the entries that a reader lacks, within the retention budget, for five minutes.
 	RetainLog(context.Context, *RetainLogRequest) (*Empty, error)
 	// ReadShard streams a linearizable snapshot. The node must lead the shard.
@@ -481,6 +496,9 @@ func (UnimplementedNodeServer) ReadRepairPage(context.Context, *ReplicaRequest) 
 }
 func (UnimplementedNodeServer) ReadLogTail(*ReplicaRequest, grpc.ServerStreamingServer[EntryBatch]) error {
 	return status.Error(codes.Unimplemented, "method ReadLogTail not implemented")
+}
+func (UnimplementedNodeServer) GetRetainedLog(context.Context, *ReplicaRequest) (*RetainedLog, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRetainedLog not implemented")
 }
 func (UnimplementedNodeServer) RetainLog(context.Context, *RetainLogRequest) (*Empty, error) {
 	return nil, status.Error(codes.Unimplemented, "method RetainLog not implemented")
@@ -784,6 +802,24 @@ func _Node_ReadLogTail_Handler(srv interface{}, stream grpc.ServerStream) error 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Node_ReadLogTailServer = grpc.ServerStreamingServer[EntryBatch]
 
+func _Node_GetRetainedLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReplicaRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServer).GetRetainedLog(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Node_GetRetainedLog_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServer).GetRetainedLog(ctx, req.(*ReplicaRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Node_RetainLog_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RetainLogRequest)
 	if err := dec(in); err != nil {
@@ -932,6 +968,10 @@ var Node_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadRepairPage",
 			Handler:    _Node_ReadRepairPage_Handler,
+		},
+		{
+			MethodName: "GetRetainedLog",
+			Handler:    _Node_GetRetainedLog_Handler,
 		},
 		{
 			MethodName: "RetainLog",
