@@ -65,7 +65,7 @@ func (c *Client) ReadChanges(ctx context.Context, options FeedOptions, handle fu
 		address, batchCount := addresses[int(turn)%len(addresses)], 0
 		var handleErr error
 		err := c.readNodeChanges(ctx, address, request.CloneVT(), func(batch *onelogv1.ChangeBatch) error {
-			// A node sends one batch before it reads the log.
+			// A node may send one batch before it reads the log.
 			if request.Cursor, batchCount = batch.Cursor, batchCount+1; batchCount > 1 {
 				backoff = minFeedBackoff
 			}

@@ -39,3 +39,29 @@ The node now waits for the outstanding acknowledgements first, up to a minute ea
 
 That check also found two limits, which the manual now states. A consumer with 2 s per batch, beside values of 80 kB, was 146 s behind after 400 s: its batches reached 512 KiB, and 84 of 201 were cuts.
 With 62 s for every batch, including the empty one after each reconnect, 7 of 12 consumers in Python, Node and Java ended with `unavailable`. With 65 s only for batches with changes, none did.
+
+## A minute per batch
+
+Two causes ended those consumers. The libraries' timeout counted the consumer's own time, and each reconnect began with an empty batch, which could be the only one that arrived before the next reset.
+The timeout now omits that time, and a feed with a cursor and acknowledgements begins with its changes, or after 500 ms with a heartbeat. Four Python consumers with 66 s for every batch then each got six batches, none of them a heartbeat.
+`TestFeed_DoesNotCountTheTimeOfItsConsumerTowardItsTimeout` failed for all three libraries before, and `TestFeed_BeginsWithTheChangesAfterItsCursor` checks the node.
+
+Two limits remain, each with an expected failure. A bounded batch at a constant cost is a bounded rate, so larger batches or fewer cuts only move the 256 KiB.
+Consumers that share the shards know nothing of each other, so they could agree only on a fixed subset of the cuts, and one that needs longer than that interval would fall behind without bound. Neither was attempted.
+
+A third check of the wait for acknowledgements found no fault on real processes. With one node down, six Python consumers with 0 to 7 s per batch all got `cursor_expired`.
+The node closed within 1 s after surplus acknowledgements, other bytes or a half-close, and after 61 s of silence. SIGTERM during the wait stopped it in 1.3 s.
+
+## An attempt without acknowledgements
+
+Until its buffers are full, a consumer that processes nothing sends the same bytes as one that is instant. The only earlier sign is its TCP window: for a paused reader on Linux it fell from 64 KiB to 1 KiB within 430 kB, and the kernel then kept accepting data.
+So a patched node paused for up to 900 ms after each batch while that window was below half of its peak, and merged meanwhile. These are the lags over HTTP beside 100 writes/s, in one run each:
+
+| Consumer | Lag after 1, 2, 3 and 4 minutes | With the patch |
+|---|---|---|
+| Direct, 100 ms per batch | 43, 92, 136, 185 s | 46, 27, 1, 46 s |
+| Direct, 1 s per batch | 44, 113, 159, 206 s | 46, 113, 158, 204 s |
+| Through `curl` and a pipe, 100 ms per batch | 46, 91, 136, 185 s | The feed was cut off within a line. The cause was not examined |
+
+It was discarded. Hundreds of batches are buffered before the window shrinks, and a proxy or a gRPC library, which reads the socket itself, has further buffers that the node cannot see.
+Retaining from an earlier position has the same limit, because nothing bounds those buffers. It would keep the whole budget for each consumer that has caught up, and was not built.

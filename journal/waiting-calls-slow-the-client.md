@@ -28,3 +28,12 @@ Most of the remaining p99 is Python's garbage collection of the 60,000 waiting t
 With 1,000 calls in flight, three alternating runs on a busy host show no cost beyond their spread: 19,000 to 21,000 calls/s before and 17,000 to 23,000 after in Python, 35,000 to 67,000 and 37,000 to 64,000 in Node, and 75,000 to 111,000 and 75,000 to 119,000 in Java.
 
 **Tests.** The programs `lifecycle` of Python and Node count the attempts of ticks. Java has no such test. `TestLockedCalls_AreRepeatedAtABoundedRate` covers all three.
+
+## The backoff had no cap
+
+A further independent check by a model noticed that the 0.5 ms counted the delayed calls of all keys. Beside 30,000 of them, the third refusal for a short lock delayed any call by 7 to 15 s.
+A fixed cap would lift the bound on the rate: 5 s allows 16,000 repeats/s for 60,000 calls. So the backoff of a call now at most quadruples with each refusal, from 10 ms.
+That costs about five more attempts for each call that stays locked. `TestLockedCalls_DoNotProlongAShortLockOfAnotherKey` covers all four libraries. The Go client did not have the bug.
+
+**Python's p99 is not fixed.** Each of 60,000 waiting calls has 26 objects, including the caller's task, and a full collection took 304 ms. Only `gc.freeze` or other thresholds would avoid that, and they belong to the application. No smaller call was attempted.
+It is a known issue with an expected failure.

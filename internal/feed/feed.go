@@ -118,8 +118,11 @@ func Serve(ctx context.Context, client *cluster.Client, consumer Consumer) error
 		}
 		s.moveToCut(firstCut.Positions)
 	}
-	if err := s.sendWithCursor(nil, firstCut, false); err != nil {
-		return err
+	// A consumer that exceeds the timeout of each acknowledgement gets only the first batch of a connection, so that should have changes.
+	if consumer.Request.Cursor == "" || consumer.ReceiveAcknowledgement == nil {
+		if err := s.sendWithCursor(nil, firstCut, false); err != nil {
+			return err
+		}
 	}
 	reader := logreader.Open(ctx, client, logreader.Options{
 		RetainsEntries: true, DelaysMoves: true, PrefersLeaders: true, NeedsWholeTransactions: true, OutageTimeout: outageTimeout,

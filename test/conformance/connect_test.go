@@ -71,8 +71,22 @@ func TestLifecycle_PassesInEachLanguage(t *testing.T) {
 }
 
 func TestCall_NamesARevokedCertificate(t *testing.T) {
+	checkRevokedCertificate(t, 3, time.Second, func(*testing.T, *onelogv1.Error) {})
+}
+
+// A write can fail before the alert of the node is read. With one node, no other connection can explain a timeout.
+func TestCall_DoesNotReportARefusedHandshakeAsATimeout(t *testing.T) {
+	checkRevokedCertificate(t, 1, 300*time.Millisecond, func(t *testing.T, failure *onelogv1.Error) {
+		if failure.GetCode() == onelogv1.ErrorCode_ERROR_CODE_TIMEOUT {
+			require.NotContains(t, failure.Message, "certificate")
+		}
+	})
+}
+
+// checkRevokedCertificate passes checkError the result of each call after the revocation.
+func checkRevokedCertificate(t *testing.T, nodeCount int, timeout time.Duration, checkError func(*testing.T, *onelogv1.Error)) {
 	directory := t.TempDir()
-	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3, ShardCount: 1, TLS: true, DataDirectory: directory})
+	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: nodeCount, ReplicaCount: nodeCount, ShardCount: 1, TLS: true, DataDirectory: directory})
 	administrator := devcluster.GetCertificateFiles(directory, "admin")
 	runForEachLibrary(t, func(t *testing.T, current library) {
 		runCommand := func(arguments ...string) ([]byte, error) {
@@ -92,10 +106,11 @@ func TestCall_NamesARevokedCertificate(t *testing.T) {
 			return err == nil
 		})
 		message := newRequest(newIncrement("{a}", 1))
-		message.TimeoutMs = 1000
+		message.TimeoutMs = uint32(timeout.Milliseconds())
 		devtest.WaitUntil(t, "a call names the certificate", func() bool {
 			response := d.execute(message)
 			t.Log(response)
+			checkError(t, response.Error)
 			return response.Outcome == request.NotApplied && response.Error.Code == onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED &&
 				strings.Contains(response.Error.Message, "revoked")
 		})

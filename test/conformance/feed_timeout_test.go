@@ -3,6 +3,7 @@
 package conformance_test
 
 import (
+	"cmp"
 	"io"
 	"strings"
 	"sync/atomic"
@@ -30,7 +31,7 @@ func startProxiedConsumer(t *testing.T, current library, to target, value string
 	_, first := libraries[0].startConsumer(t, to, options).waitForBatches(t, 0)
 	libraries[0].startDriver(t, to).requireApplied(newOperation(request.Put, current.name, value))
 	to = to.addProxies(t)
-	to.timeout = shortTimeout
+	to.timeout = cmp.Or(to.timeout, shortTimeout)
 	to.proxies.setFeedCopier(func(client io.Writer, node io.Reader) { copyFeed(client, node, first.Cursor) })
 	return current.startConsumer(t, to, &onelogv1.ChangesRequest{Prefix: options.Prefix, Cursor: first.Cursor})
 }
@@ -45,6 +46,28 @@ func TestFeed_TimesOutIfNodesOnlyRepeatItsCursor(t *testing.T) {
 			_ = writeBatch(client, &onelogv1.ChangeBatch{Failure: &onelogv1.FeedFailure{Code: "unavailable"}})
 		}).waitForBatches(t, 1)
 		require.Equal(t, "unavailable", last.Failure.GetCode())
+	})
+}
+
+func TestFeed_DoesNotCountTheTimeOfItsConsumerTowardItsTimeout(t *testing.T) {
+	cluster := startFeedCluster(t)
+	runForEach(t, libraries[1:], func(t *testing.T, current library) {
+		var connectionCount atomic.Int64
+		to := newTarget(cluster)
+		to.timeout, to.firstBatchDelay = 30*time.Second, 31*time.Second
+		changeSets, last := startProxiedConsumer(t, current, to, "", func(client io.Writer, node io.Reader, cursor string) {
+			count := connectionCount.Add(1)
+			if count > 2 {
+				_, _ = io.Copy(client, node)
+				return
+			}
+			_, _ = node.Read(make([]byte, 1)) // The request has arrived.
+			if count == 2 {
+				_ = writeBatch(client, &onelogv1.ChangeBatch{Cursor: cursor})
+			}
+			_ = writeBatch(client, &onelogv1.ChangeBatch{Failure: &onelogv1.FeedFailure{Code: "unavailable"}})
+		}).waitForBatches(t, 1)
+		require.Len(t, changeSets, 1, last)
 	})
 }
 

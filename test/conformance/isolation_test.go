@@ -58,11 +58,7 @@ func TestAbandonedCall_IsRepeatedWithALaterClock(t *testing.T) {
 func TestFailedShard_LeavesMemoryForOtherShards(t *testing.T) {
 	const shardCount, blockedKey = 2, "{blocked}"
 	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ShardCount: shardCount})
-	getShard := func(key string) uint32 { return keyspace.GetShard(keyspace.GetSlot([]byte(key)), shardCount) }
-	healthyKey := "healthy"
-	for index := 0; getShard(healthyKey) == getShard(blockedKey); index++ {
-		healthyKey = fmt.Sprint("healthy", index)
-	}
+	healthyKey := findKeyOfAnotherShard(blockedKey, shardCount)
 	largePut := newOperation(request.Put, blockedKey, strings.Repeat("v", 1_000_000))
 	// The tests of the router cover the Go client, whose limit is higher.
 	for _, current := range libraries[1:] {
@@ -131,4 +127,50 @@ func TestLockedCalls_AreRepeatedAtABoundedRate(t *testing.T) {
 		require.Less(t, float64(attemptCount), 6*callCount+maxRepeatRate*time.Since(startTime).Seconds())
 		d.requireApplied(newGet("locked"))
 	})
+}
+
+// With a backoff of 0.5 ms for each blocked call, the four backoffs of the other call would take at least 30 s.
+func TestLockedCalls_DoNotProlongAShortLockOfAnotherKey(t *testing.T) {
+	// The Java driver would start a thread for each call to any other blockedKey.
+	const blockedCount, refusalCount, shardCount, blockedKey = 30_000, 6, 2, "async"
+	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ShardCount: shardCount})
+	locked, otherKey := action{answer: request.NewRefusal(0, request.NewRefusalError(request.ReasonKeyLocked, "injected"))}, findKeyOfAnotherShard(blockedKey, shardCount)
+	// The driver with Python's threads has only 100 concurrent calls.
+	for _, current := range slices.Delete(slices.Clone(libraries), 1, 2) {
+		t.Run(current.name, func(t *testing.T) {
+			to := newTarget(cluster).addProxies(t)
+			d := current.startDriver(t, to)
+			var blockedAttemptCount, otherAttemptCount atomic.Int64
+			to.proxies.setActions(func(attempt *onelogv1.Request) action {
+				if string(attempt.Operations[0].Key) == blockedKey {
+					blockedAttemptCount.Add(1)
+				} else if otherAttemptCount.Add(1) > refusalCount {
+					return action{}
+				}
+				return locked
+			})
+			var group sync.WaitGroup
+			defer group.Wait()
+			defer to.proxies.clearActions()
+			for range blockedCount {
+				group.Go(func() { d.execute(newRequest(newGet(blockedKey))) })
+			}
+			// The window of the Go client allows few attempts.
+			devtest.WaitUntil(t, "the blocked calls are in a backoff", func() bool {
+				return blockedAttemptCount.Load() >= 3*blockedCount || current.language == "" && blockedAttemptCount.Load() >= 1000
+			})
+			message := newRequest(newGet(otherKey))
+			message.TimeoutMs = 28_000
+			d.requireOutcome(request.Applied, message)
+		})
+	}
+}
+
+func findKeyOfAnotherShard(key string, shardCount uint32) string {
+	getShard := func(key string) uint32 { return keyspace.GetShard(keyspace.GetSlot([]byte(key)), shardCount) }
+	otherKey := "healthy"
+	for index := 0; getShard(otherKey) == getShard(key); index++ {
+		otherKey = fmt.Sprint("healthy", index)
+	}
+	return otherKey
 }

@@ -100,6 +100,8 @@ type target struct {
 	// With feed, the client passes the batches of that feed to handleBatch, and executes no requests.
 	feed        *onelogv1.ChangesRequest
 	handleBatch func(*onelogv1.ChangeBatch)
+	// firstBatchDelay is the time that a client other than Go's spends on the first batch of feed.
+	firstBatchDelay time.Duration
 }
 
 func newTarget(cluster *devcluster.Cluster) target {
@@ -116,7 +118,8 @@ func (l library) newCommand(t testing.TB, to target, program string, arguments .
 	command.Dir = installDirectory
 	command.Env = append(os.Environ(), "ONELOG_ENDPOINTS="+strings.Join(endpoints, ","), fmt.Sprint("ONELOG_CLUSTER_ID=", to.clusterID),
 		"ONELOG_TLS_CA="+to.tls.CA, "ONELOG_TLS_CERT="+to.tls.Certificate, "ONELOG_TLS_KEY="+to.tls.Key,
-		fmt.Sprint("ONELOG_TIMEOUT_MS=", cmp.Or(to.timeout, 10*time.Minute).Milliseconds()))
+		fmt.Sprint("ONELOG_TIMEOUT_MS=", cmp.Or(to.timeout, 10*time.Minute).Milliseconds()),
+		fmt.Sprint("ONELOG_FIRST_BATCH_DELAY_MS=", to.firstBatchDelay.Milliseconds()))
 	return command
 }
 

@@ -38,6 +38,8 @@ import onelog.v1.Kv.RefusalReason;
 
 /** The driver of test/conformance. Requests with an even ID use the methods that return a future. */
 public final class Driver {
+  /** A request for this key takes no thread, so a test can start more of them than a machine has threads. */
+  private static final String ASYNC_KEY = "async";
   private static Client client;
 
   private Driver() {}
@@ -60,7 +62,11 @@ public final class Driver {
     BufferedReader input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.US_ASCII));
     for (String line = input.readLine(); line != null; line = input.readLine()) {
       Kv.Request request = Kv.Request.parseFrom(Base64.getDecoder().decode(line));
-      threads.execute(() -> printMessage(answerRequest(request).setId(request.getId()).build().toByteArray()));
+      if (request.getOperationsCount() == 1 && request.getOperations(0).getKey().toStringUtf8().equals(ASYNC_KEY)) {
+        startAsyncRequest(request);
+      } else {
+        threads.execute(() -> printMessage(answerRequest(request).setId(request.getId()).build().toByteArray()));
+      }
     }
     client.close();
     threads.shutdown();
@@ -68,6 +74,14 @@ public final class Driver {
 
   private static void printMessage(byte[] message) {
     System.out.println(Base64.getEncoder().encodeToString(message));
+  }
+
+  private static void startAsyncRequest(Kv.Request request) {
+    CallOptions options = CallOptions.DEFAULT.withTimeout(Duration.ofMillis(request.getTimeoutMs()));
+    client.executeAsync(createOperation(request.getOperations(0)), options)
+        .thenApply(found -> Kv.Response.newBuilder().setOutcome(Outcome.OUTCOME_APPLIED).addResults(convertRecord(found)))
+        .exceptionally(failure -> convertFailure(failure.getCause()))
+        .thenAccept(response -> printMessage(response.setId(request.getId()).build().toByteArray()));
   }
 
   private static Kv.Response.Builder answerRequest(Kv.Request request) {
@@ -173,8 +187,9 @@ public final class Driver {
     FeedOptions options = FeedOptions.ofPrefix(request.getPrefix().toStringUtf8()).withCursor(request.getCursor())
         .withConsumer(request.getConsumerIndex(), request.getConsumerCount());
     try (ChangeFeed feed = client.readChanges(request.getFromSnapshot() ? options.fromSnapshot() : options)) {
-      while (true) {
+      for (long delayMs = Long.parseLong(System.getenv("ONELOG_FIRST_BATCH_DELAY_MS")); ; delayMs = 0) {
         printMessage(convertBatch(feed.readBatch()).toByteArray());
+        Thread.sleep(delayMs);
       }
     } catch (NotAppliedException e) {
       FeedOuterClass.ChangeBatch.Builder last = FeedOuterClass.ChangeBatch.newBuilder();

@@ -112,6 +112,8 @@ class FeedReader implements ChangeFeed {
   /** These count from the first failure since the last cut or new cursor, or from the start without a position. */
   #failureCount = 0;
   #deadline = Infinity;
+  /** The time from a batch to the next read is the consumer's, and postpones the deadline. */
+  #batchTime: number | undefined;
 
   constructor(router: Router, { signal, prefix = "", cursor, ...options }: FeedOptions, timeoutMs: number) {
     if (typeof (cursor ?? "") !== "string") {
@@ -158,6 +160,9 @@ class FeedReader implements ChangeFeed {
   }
 
   async #receiveBatch(): Promise<ChangeBatch> {
+    if (this.#batchTime !== undefined) {
+      [this.#deadline, this.#batchTime] = [this.#deadline + performance.now() - this.#batchTime, undefined];
+    }
     for (;;) {
       this.#throwIfClosed();
       try {
@@ -200,7 +205,7 @@ class FeedReader implements ChangeFeed {
     if (cut || cursor !== this.#request.cursor) {
       [this.#failureCount, this.#deadline] = [0, Infinity];
     }
-    [this.#request.cursor, this.#needsAcknowledgement] = [cursor, needsAcknowledgement];
+    [this.#request.cursor, this.#needsAcknowledgement, this.#batchTime] = [cursor, needsAcknowledgement, performance.now()];
     return batch;
   }
 }

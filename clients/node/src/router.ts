@@ -308,7 +308,9 @@ export class Router implements Listener {
     if (++call.failureCount <= 2) {
       this.#sendAttempt(call, now);
     } else {
-      const minMs = CALL_REASONS.includes(failure.reason) ? this.#delayed.countCalls() * REPEAT_INTERVAL_MS : 0;
+      const sharedMs = CALL_REASONS.includes(failure.reason) ? this.#delayed.countCalls() * REPEAT_INTERVAL_MS : 0;
+      // The other calls must not prolong a short lock.
+      const minMs = Math.min(sharedMs, 10 * 4 ** (call.failureCount - 3));
       this.#delayed.addCall(call, now + Math.max(getBackoff(call.failureCount - 3, 10, 80), getBackoff(0, minMs, minMs)));
     }
   }

@@ -2,6 +2,7 @@
 
 import { readFileSync } from "node:fs";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 
 import * as onelog from "@dorellpay/onelog";
 
@@ -75,6 +76,7 @@ async function executeRequest({ operations, scan, idempotency, consistency, time
 
 async function printChanges({ prefix, cursor, fromSnapshot, consumerIndex, consumerCount }: feed.ChangesRequest): Promise<void> {
   const options = { prefix: decodeText(prefix), cursor, fromSnapshot, consumerIndex, consumerCount };
+  let delayMs = Number(process.env.ONELOG_FIRST_BATCH_DELAY_MS);
   try {
     for await (const { changeSets, cursor, cutTime } of client.readChanges(options)) {
       printMessage(feed.ChangeBatch.encode(feed.ChangeBatch.create({
@@ -88,6 +90,8 @@ async function printChanges({ prefix, cursor, fromSnapshot, consumerIndex, consu
           })),
         })),
       })).finish());
+      await sleep(delayMs);
+      delayMs = 0;
     }
   } catch (error) {
     const { code, message } = error as onelog.RequestError;

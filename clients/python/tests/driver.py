@@ -5,6 +5,7 @@ import base64
 import os
 import ssl
 import sys
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
@@ -18,6 +19,7 @@ from onelog.v1 import feed_pb2 as feed, kv_pb2 as kv
 OUTPUT = open(sys.stdout.fileno(), "wb", closefd=False)
 BOUNDS = ("min", "max")
 ENDPOINTS, TIMEOUT = os.environ["ONELOG_ENDPOINTS"], int(os.environ["ONELOG_TIMEOUT_MS"]) / 1000
+FIRST_BATCH_DELAY = int(os.environ["ONELOG_FIRST_BATCH_DELAY_MS"]) / 1000
 OPERATION_CLASSES: dict[str, Any] = {
     "get": onelog.Get, "put": onelog.Put, "delete": onelog.Delete, "increment": onelog.Increment,
     "check": onelog.Check, "append": onelog.Append,
@@ -153,8 +155,9 @@ def serve_with_threads() -> None:
 
     def print_changes() -> None:
         with read_changes(client) as batches:
-            for batch in batches:
+            for index, batch in enumerate(batches):
                 print_batch(batch)
+                time.sleep(0 if index else FIRST_BATCH_DELAY)
 
     with ThreadPoolExecutor(100) as pool:
         with onelog.Client.connect(ENDPOINTS, tls=load_tls(), timeout=TIMEOUT) as client:
@@ -174,8 +177,11 @@ async def serve_with_asyncio() -> None:
 
     async def print_changes() -> None:
         with read_changes(client) as batches:
+            delay = FIRST_BATCH_DELAY
             async for batch in batches:
                 print_batch(batch)
+                await asyncio.sleep(delay)
+                delay = 0
 
     lines = asyncio.StreamReader(limit=64 << 20)
     await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(lines), sys.stdin)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/client"
+	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/rpc"
 	"github.com/dorellpay/onelog/internal/testkit/feedtest"
@@ -196,20 +197,61 @@ func TestExpectedFailure_SlowConsumerWithoutAcknowledgementsHasABoundedLag(t *te
 	})
 }
 
-// The required behavior is that the cursor stays valid for five minutes.
-func TestExpectedFailure_CursorOutlastsRebuildsOfAllReplicas(t *testing.T) {
+// A consumer that needs over a minute per batch gets only that batch of each connection.
+func TestFeed_BeginsWithTheChangesAfterItsCursor(t *testing.T) {
 	options := newFeedOptions()
 	options.nodeCount, options.shardCount = 3, 1
 	runIdleCluster(t, options, func(s *simulation) {
 		s.createWorkload()
-		replica, startTime := s.readFirstCursor(), time.Now()
+		replica := s.readFirstCursor()
 		s.applyRequest(newPut(s.getKey(testedShard, "key"), "value"))
-		for _, machine := range s.nodes {
-			storeID := machine.requireStatus().Node.StoreId
-			s.swapDisks(createEmptyDisks(machine))
-			machine.waitUntilRebuilt(storeID)
+		time.Sleep(time.Second)
+		require.NoError(s.t, s.readFeedUntil(s.ctx, replica, client.FeedOptions{}, func(*onelogv1.ChangeBatch) bool { return true }))
+		require.Equal(s.t, 1, replica.ChangeCount)
+	})
+}
+
+// readCutTimes spends batchDuration on each batch, and returns the times of the cuts that it has got within duration.
+func (s *simulation) readCutTimes(options client.FeedOptions, batchDuration, duration time.Duration) (timesMs []uint64) {
+	endTime := time.Now().Add(duration)
+	assert.NoError(s.t, s.readFeedUntil(s.ctx, feedtest.NewReplica(), options, func(batch *onelogv1.ChangeBatch) bool {
+		if batch.Cut != nil {
+			timesMs = append(timesMs, batch.Cut.TimeMs)
 		}
-		require.ErrorIs(s.t, s.readFeedUntilCut(replica, client.FeedOptions{}), client.ErrCursorExpired)
-		require.Less(s.t, time.Since(startTime), 5*time.Minute)
+		time.Sleep(batchDuration)
+		return time.Now().After(endTime)
+	}))
+	return timesMs
+}
+
+// The required behavior is that of TestFeed_BoundsTheLagOfAConsumerWithAConstantCostPerBatch.
+func TestExpectedFailure_SlowConsumerOfLargeChangesHasABoundedLag(t *testing.T) {
+	options := newFeedOptions()
+	options.nodeCount, options.shardCount = 3, 1
+	runIdleCluster(t, options, func(s *simulation) {
+		s.createWorkload()
+		defer runInBackground(s.ctx, func(ctx context.Context) {
+			for clock.Sleep(ctx, 40*time.Millisecond) == nil {
+				s.applyRequest(newPut(s.getKey(testedShard, "large"), strings.Repeat("x", 16<<10)))
+			}
+		})()
+		timesMs := s.readCutTimes(client.FeedOptions{}, 2*time.Second, 100*time.Second)
+		require.Greater(s.t, time.Since(time.UnixMilli(int64(slices.Max(timesMs)))), 40*time.Second)
+	})
+}
+
+// The required behavior is that the slower consumer has no cut that the other one lacks.
+func TestExpectedFailure_SlowConsumersThatShareTheShardsGetTheSameCuts(t *testing.T) {
+	options := newFeedOptions()
+	options.nodeCount, options.shardCount = 3, 2
+	runIdleCluster(t, options, func(s *simulation) {
+		s.createWorkload()
+		fasterResult := make(chan []uint64, 1)
+		s.goroutines.Go(func() {
+			fasterResult <- s.readCutTimes(client.FeedOptions{ConsumerCount: 2}, 3*time.Second, 3*time.Minute)
+		})
+		slowerTimesMs := s.readCutTimes(client.FeedOptions{ConsumerIndex: 1, ConsumerCount: 2}, 5*time.Second, 3*time.Minute)
+		fasterTimesMs := <-fasterResult
+		require.NotSubset(s.t, fasterTimesMs, slowerTimesMs[len(slowerTimesMs)/2:])
 	})
 }

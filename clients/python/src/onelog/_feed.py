@@ -113,6 +113,8 @@ class FeedReader:
         self._address, self._is_closed, self._needs_acknowledgement = "", False, False
         # These count from the first failure since the last cut or new cursor, or from the start without a position.
         self._failure_count, self._deadline = 0, math.inf if has_position(request) else time.monotonic() + timeout
+        # The time from a batch to the next read is the consumer's, and postpones _deadline.
+        self._batch_time: float | None = None
 
     def start_batch(self) -> "asyncio.Task[ChangeBatch | NotAppliedError]":
         self._task = self._task or self._router.loop.create_task(self._receive_batch())
@@ -147,6 +149,8 @@ class FeedReader:
         self._router.feed_closers.discard(self.close)
 
     async def _receive_batch(self) -> ChangeBatch | NotAppliedError:
+        if self._batch_time is not None:
+            self._deadline, self._batch_time = self._deadline + time.monotonic() - self._batch_time, None
         while not self._is_closed and not self._router.is_closed:
             try:
                 return self._accept_batch(feed.ChangeBatch.FromString(await self._read_frame()))
@@ -201,4 +205,5 @@ class FeedReader:
         if cut_time or batch.cursor != self._request.cursor:
             self._failure_count, self._deadline = 0, math.inf
         self._request.cursor, self._needs_acknowledgement = batch.cursor, batch.needs_acknowledgement
+        self._batch_time = time.monotonic()
         return ChangeBatch(list(map(_convert_change_set, batch.change_sets)), batch.cursor, cut_time)

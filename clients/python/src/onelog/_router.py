@@ -24,6 +24,7 @@ _RETRY_COST, _INITIAL_RETRY_CREDIT, _MAX_RETRY_CREDIT = 10, 200, 10_000
 _TRANSIENT_CODES = (kv.ERROR_CODE_NOT_LEADER, kv.ERROR_CODE_UNAVAILABLE, kv.ERROR_CODE_TIMEOUT)
 _CALL_REASONS = (kv.REFUSAL_REASON_READ_FAILED, kv.REFUSAL_REASON_KEY_LOCKED, kv.REFUSAL_REASON_PARTICIPANT_FAILED)
 # The backoff after those reasons grows by this much for each delayed call, which bounds the rate of the repeats.
+# It at most quadruples with each refusal of a call, so that the other calls do not prolong a short lock.
 _REPEAT_INTERVAL = 0.0005
 # A refusal with one of these codes holds for all attempts.
 _DEFINITE_CODES = (kv.ERROR_CODE_NOT_INTEGER, kv.ERROR_CODE_OVERFLOW, kv.ERROR_CODE_TOO_LARGE,
@@ -283,6 +284,7 @@ class Router:
             self._send_attempt(call, now)
         else:
             minimum = len(self._delayed) * _REPEAT_INTERVAL if error.reason in _CALL_REASONS else 0
+            minimum = min(minimum, 0.01 * 4 ** min(call.failure_count - 3, 10))
             delay = max(get_backoff(call.failure_count - 3, 0.01, 0.08), get_backoff(0, minimum, minimum))
             self._delayed.add_call(call, now + delay)
 

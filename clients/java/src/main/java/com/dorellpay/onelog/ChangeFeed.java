@@ -27,6 +27,8 @@ public final class ChangeFeed implements AutoCloseable {
   /** These count from the first failure since the last cut or new cursor, or from the start without a position. */
   private int failureCount;
   private long deadline = Long.MAX_VALUE;
+  /** 0, or the time of the last batch. The time until the next read is the consumer's, and postpones the deadline. */
+  private long batchTime;
 
   ChangeFeed(Router router, FeedOptions options, long timeoutMs) {
     this.router = router;
@@ -54,6 +56,10 @@ public final class ChangeFeed implements AutoCloseable {
    * @throws NotAppliedException if the feed cannot continue, or no node serves it for the client's timeout
    */
   public ChangeBatch readBatch() throws InterruptedException {
+    if (batchTime != 0 && deadline != Long.MAX_VALUE) {
+      deadline += Timing.getNow() - batchTime;
+    }
+    batchTime = 0;
     while (!isClosed && !router.isClosed) {
       try {
         ChangeBatch batch = firstBatch == null ? receiveBatch() : firstBatch;
@@ -109,6 +115,7 @@ public final class ChangeFeed implements AutoCloseable {
     }
     request.setCursor(batch.getCursor());
     needsAcknowledgement = batch.getNeedsAcknowledgement();
+    batchTime = Timing.getNow();
     return ChangeBatch.create(batch);
   }
 }

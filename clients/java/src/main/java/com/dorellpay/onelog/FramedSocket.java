@@ -83,7 +83,7 @@ final class FramedSocket implements AutoCloseable {
       // A node that refuses the certificate sends an alert and closes the connection, so a write can fail before the alert is read.
       boolean isTransportFailure = !(e instanceof SSLException) || e.getCause() instanceof IOException;
       if (tls != null && isTransportFailure && channel.isOpen() && socket.getInputStream().available() > 0) {
-        throw new PermanentException("the node has ended the TLS handshake, as it does for an expired, revoked or foreign certificate");
+        throw new PermanentException("the node has sent a TLS alert, as it does for an expired, revoked or foreign certificate");
       }
       throw e;
     }

@@ -346,7 +346,9 @@ final class Router {
     if (++call.failureCount <= 2) {
       sendAttempt(call, now);
     } else {
-      long minMs = CALL_REASONS.contains(error.getReason()) ? (long) (delayed.countCalls() * REPEAT_INTERVAL_MS) : 0;
+      double sharedMs = CALL_REASONS.contains(error.getReason()) ? delayed.countCalls() * REPEAT_INTERVAL_MS : 0;
+      // The other calls must not prolong a short lock.
+      long minMs = (long) Math.min(sharedMs, 10 * Math.pow(4, call.failureCount - 3));
       delayed.addCall(call, now + Math.max(Timing.getBackoff(call.failureCount - 3, 10, 80), Timing.getBackoff(0, minMs, minMs)));
     }
   }
