@@ -37,3 +37,9 @@ That costs about five more attempts for each call that stays locked. `TestLocked
 
 **Python's p99 is not fixed.** Each of 60,000 waiting calls has 26 objects, including the caller's task, and a full collection took 304 ms. Only `gc.freeze` or other thresholds would avoid that, and they belong to the application. No smaller call was attempted.
 It is a known issue with an expected failure.
+
+## Follower reads and credits
+
+A later independent check by a model found two more ways in Python, Node and Java. A `follower` or `stale` read of a failed shard waits in no queue, so 200 reads/s became 100,000 attempts/s. Those reads now have the bounded rate too,
+and so can be repeated as late after the shard's return. A call that waited for a leader without an attempt kept its credit, so 5 of 298 writes to a healthy shard of that node were applied. It now releases it, as in Go.
+`TestFollowerReads_OfAFailedShardAreRepeatedAtABoundedRate` and `TestCall_ThatWaitsForALeaderHoldsNoCredit` cover them.

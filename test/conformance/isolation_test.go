@@ -103,21 +103,41 @@ func TestJavaClient_TimesOutAfterItsHeapWasFull(t *testing.T) {
 	require.Equal(t, "timeout\n", string(output))
 }
 
+func TestJavaClient_ContinuesAfterItsHeapWasFull(t *testing.T) {
+	to := newTarget(devtest.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ShardCount: 4}))
+	for workload, heapSize := range map[string]string{"feed": "64m", "calls": "16m"} {
+		t.Run(workload, func(t *testing.T) {
+			command := library{name: "java", language: "java"}.newCommand(t, to, "heapRecovery", workload)
+			command.Env = append(command.Env, "JAVA_TOOL_OPTIONS=-XX:+UseSerialGC -Xmx"+heapSize)
+			output, err := command.CombinedOutput()
+			require.NoError(t, err, "%s", output)
+		})
+	}
+}
+
 // The window of the Go client bounds its repeats.
 func TestLockedCalls_AreRepeatedAtABoundedRate(t *testing.T) {
+	checkRepeatRate(t, action{answer: request.NewRefusal(0, request.NewRefusalError(request.ReasonKeyLocked, "injected"))}, newRequest(newGet("locked")))
+}
+
+func TestFollowerReads_OfAFailedShardAreRepeatedAtABoundedRate(t *testing.T) {
+	message := newRequest(newGet("locked"))
+	message.Consistency = onelogv1.Consistency_CONSISTENCY_FOLLOWER
+	checkRepeatRate(t, notLeader, message)
+}
+
+func checkRepeatRate(t *testing.T, refusal action, message *onelogv1.Request) {
+	message.TimeoutMs = 5000
 	const callCount, maxRepeatRate = 1000, 8000
 	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ShardCount: 1})
-	locked := action{answer: request.NewRefusal(0, request.NewRefusalError(request.ReasonKeyLocked, "injected"))}
 	// The driver with Python's threads has only 100 concurrent calls.
 	runForEach(t, libraries[2:], func(t *testing.T, current library) {
 		to := newTarget(cluster).addProxies(t)
 		d, attemptCount, startTime := current.startDriver(t, to), 0, time.Now()
 		to.proxies.setActions(func(*onelogv1.Request) action {
 			attemptCount++
-			return locked
+			return refusal
 		})
-		message := newRequest(newGet("locked"))
-		message.TimeoutMs = 5000
 		var group sync.WaitGroup
 		for range callCount {
 			group.Go(func() { d.execute(message) })

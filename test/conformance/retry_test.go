@@ -266,3 +266,40 @@ func TestCall_ThatRetriesForAFailedShardHoldsNoCredit(t *testing.T) {
 		require.Equal(t, request.Applied, response.Outcome, "%v", response)
 	})
 }
+
+// Only one call per backoff is sent to a shard without a leader, so most of them wait without an attempt.
+func TestCall_ThatWaitsForALeaderHoldsNoCredit(t *testing.T) {
+	const shardCount, blockedCount, blockedKey = 2, 90, "blocked"
+	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 1, ReplicaCount: 1, ShardCount: shardCount})
+	healthyKey := findKeyOfAnotherShard(blockedKey, shardCount)
+	runForEachLibrary(t, func(t *testing.T, current library) {
+		to := newTarget(cluster).addProxies(t)
+		d := current.startDriver(t, to)
+		var attemptCount, creditCount atomic.Uint32
+		to.proxies.setBatchEditor(func(batch *onelogv1.ResponseBatch) { batch.CreditCount = creditCount.Load() })
+		d.requireApplied(newGet(healthyKey))
+		to.proxies.setActions(func(attempt *onelogv1.Request) action {
+			if string(attempt.Operations[0].Key) != blockedKey {
+				return action{}
+			}
+			attemptCount.Add(1)
+			return notLeader
+		})
+		var group sync.WaitGroup
+		defer group.Wait()
+		defer to.proxies.clearActions()
+		for _, callCount := range []int{1, blockedCount} {
+			expectedCount := attemptCount.Load() + 10
+			for range callCount {
+				group.Go(func() { d.execute(newRequest(newIncrement(blockedKey, 1))) })
+			}
+			devtest.WaitUntil(t, "the calls are repeated", func() bool { return attemptCount.Load() >= expectedCount })
+		}
+		creditCount.Store(blockedCount / 3)
+		// The first response has the credits.
+		for range 2 {
+			response := d.execute(newRequest(newIncrement(healthyKey, 1)))
+			require.Equal(t, request.Applied, response.Outcome, "%v", response)
+		}
+	})
+}

@@ -18,7 +18,7 @@ const [MIN_REFRESH_INTERVAL_MS, REFRESH_INTERVAL_MS, STANDBY_REDIAL_DELAY_MS] = 
 const [RETRY_COST, INITIAL_RETRY_CREDIT, MAX_RETRY_CREDIT] = [10, 200, 10_000];
 const TRANSIENT_CODES = [ErrorCode.NOT_LEADER, ErrorCode.UNAVAILABLE, ErrorCode.TIMEOUT];
 const CALL_REASONS = [RefusalReason.READ_FAILED, RefusalReason.KEY_LOCKED, RefusalReason.PARTICIPANT_FAILED];
-/** The backoff after those reasons grows by this much for each delayed call, which bounds the rate of the repeats. */
+/** After those reasons, and for a follower read, each delayed call adds this to the backoff, which bounds the rate. */
 const REPEAT_INTERVAL_MS = 0.5;
 /** A refusal with one of these codes holds for all attempts. */
 const DEFINITE_CODES = [ErrorCode.NOT_INTEGER, ErrorCode.OVERFLOW, ErrorCode.TOO_LARGE, ErrorCode.IDEMPOTENCY_MISMATCH, ErrorCode.CANCELLED];
@@ -158,6 +158,7 @@ export class Router implements Listener {
     } else if (call.acceptsFollower) {
       nodeId = this.#getNextReplica(shard, shard.replicaIds[Math.floor(Math.random() * shard.replicaIds.length)], now);
     } else if (shard.isLeaderless && now < shard.probeTimes[call.kind]) {
+      call.releaseCredit();
       shard.waitingCalls[call.kind].add(call);
       this.#waitingShards.add(shard);
       return;
@@ -308,7 +309,7 @@ export class Router implements Listener {
     if (++call.failureCount <= 2) {
       this.#sendAttempt(call, now);
     } else {
-      const sharedMs = CALL_REASONS.includes(failure.reason) ? this.#delayed.countCalls() * REPEAT_INTERVAL_MS : 0;
+      const sharedMs = call.acceptsFollower || CALL_REASONS.includes(failure.reason) ? this.#delayed.countCalls() * REPEAT_INTERVAL_MS : 0;
       // The other calls must not prolong a short lock.
       const minMs = Math.min(sharedMs, 10 * 4 ** (call.failureCount - 3));
       this.#delayed.addCall(call, now + Math.max(getBackoff(call.failureCount - 3, 10, 80), getBackoff(0, minMs, minMs)));

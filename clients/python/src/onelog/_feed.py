@@ -154,7 +154,7 @@ class FeedReader:
         while not self._is_closed and not self._router.is_closed:
             try:
                 return self._accept_batch(feed.ChangeBatch.FromString(await self._read_frame()))
-            except (OSError, EOFError, DecodeError, asyncio.TimeoutError) as error:
+            except (OSError, EOFError, DecodeError, MemoryError, asyncio.TimeoutError) as error:
                 self._disconnect()
                 self._deadline = min(self._deadline, time.monotonic() + self._timeout)
                 if time.monotonic() >= self._deadline:
@@ -201,9 +201,10 @@ class FeedReader:
             self._disconnect()
             return NotAppliedError(batch.failure.code, None, batch.failure.message)
         cut_time = convert_time(batch.cut.time_ms) if batch.HasField("cut") else None
+        converted = ChangeBatch(list(map(_convert_change_set, batch.change_sets)), batch.cursor, cut_time)
         # A node that can read no shard still repeats the cursor.
         if cut_time or batch.cursor != self._request.cursor:
             self._failure_count, self._deadline = 0, math.inf
         self._request.cursor, self._needs_acknowledgement = batch.cursor, batch.needs_acknowledgement
         self._batch_time = time.monotonic()
-        return ChangeBatch(list(map(_convert_change_set, batch.change_sets)), batch.cursor, cut_time)
+        return converted

@@ -23,7 +23,7 @@ _MIN_REFRESH_INTERVAL, _REFRESH_INTERVAL, _STANDBY_REDIAL_DELAY = 0.5, 60, 10
 _RETRY_COST, _INITIAL_RETRY_CREDIT, _MAX_RETRY_CREDIT = 10, 200, 10_000
 _TRANSIENT_CODES = (kv.ERROR_CODE_NOT_LEADER, kv.ERROR_CODE_UNAVAILABLE, kv.ERROR_CODE_TIMEOUT)
 _CALL_REASONS = (kv.REFUSAL_REASON_READ_FAILED, kv.REFUSAL_REASON_KEY_LOCKED, kv.REFUSAL_REASON_PARTICIPANT_FAILED)
-# The backoff after those reasons grows by this much for each delayed call, which bounds the rate of the repeats.
+# After those reasons, and for a follower read, each delayed call adds this to the backoff, which bounds the rate.
 # It at most quadruples with each refusal of a call, so that the other calls do not prolong a short lock.
 _REPEAT_INTERVAL = 0.0005
 # A refusal with one of these codes holds for all attempts.
@@ -159,6 +159,7 @@ class Router:
             node_id = self._get_next_replica(shard, random.choice(shard.replica_ids), now)
         elif shard.is_leaderless:
             if now < shard.probe_times[call.is_read]:
+                call.release_credit()
                 shard.waiting_calls[call.is_read][call] = None
                 self._waiting_shards.add(shard)
                 return
@@ -283,7 +284,8 @@ class Router:
         if call.failure_count <= 2:
             self._send_attempt(call, now)
         else:
-            minimum = len(self._delayed) * _REPEAT_INTERVAL if error.reason in _CALL_REASONS else 0
+            is_rate_limited = call.accepts_follower or error.reason in _CALL_REASONS
+            minimum = len(self._delayed) * _REPEAT_INTERVAL if is_rate_limited else 0
             minimum = min(minimum, 0.01 * 4 ** min(call.failure_count - 3, 10))
             delay = max(get_backoff(call.failure_count - 3, 0.01, 0.08), get_backoff(0, minimum, minimum))
             self._delayed.add_call(call, now + delay)

@@ -22,6 +22,8 @@ public final class ChangeFeed implements AutoCloseable {
   private volatile boolean isClosed;
   private String address;
   private boolean needsAcknowledgement;
+  /** Stays set after an Error, when socket may be past the cursor of request. */
+  private boolean isReceiving;
   /** Null, or the batch that has given the feed its position and was not read yet. */
   private ChangeBatch firstBatch;
   /** These count from the first failure since the last cut or new cursor, or from the start without a position. */
@@ -88,6 +90,11 @@ public final class ChangeFeed implements AutoCloseable {
   }
 
   private ChangeBatch receiveBatch() throws IOException {
+    if (isReceiving && socket != null) {
+      socket.close();
+      socket = null;
+    }
+    isReceiving = true;
     if (socket == null) {
       if (untried.isEmpty()) {
         untried.addAll(router.listAddresses());
@@ -113,9 +120,11 @@ public final class ChangeFeed implements AutoCloseable {
       failureCount = 0;
       deadline = Long.MAX_VALUE;
     }
+    ChangeBatch converted = ChangeBatch.create(batch);
     request.setCursor(batch.getCursor());
     needsAcknowledgement = batch.getNeedsAcknowledgement();
     batchTime = Timing.getNow();
-    return ChangeBatch.create(batch);
+    isReceiving = false;
+    return converted;
   }
 }

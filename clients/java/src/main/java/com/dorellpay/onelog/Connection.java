@@ -43,6 +43,8 @@ final class Connection {
   private final Condition hasOutput;
   private final Map<Long, Call> queued = new LinkedHashMap<>();
   private volatile boolean hasInput;
+  /** Set if an Error has ended the reader or the writer. The next tick closes the connection, because that needs memory. */
+  private volatile boolean hasLostThread;
   private final FramedSocket socket = new FramedSocket(() -> hasInput = true);
   /** Null, or the ping that the writer sends next. */
   private Kv.RequestBatch.Builder ping = Kv.RequestBatch.newBuilder().setSubscribeToLeaders(true);
@@ -68,7 +70,17 @@ final class Connection {
   }
 
   void start() {
-    Timing.startThread("writer", this::writeFrames);
+    startThread("writer", this::writeFrames);
+  }
+
+  private void startThread(String role, Runnable task) {
+    Timing.startThread(role, () -> {
+      try {
+        task.run();
+      } catch (Error e) {
+        hasLostThread = true;
+      }
+    });
   }
 
   /** Reports whether a new call has no credit, and counts it. Otherwise it takes one until it finishes or retries. */
@@ -139,7 +151,11 @@ final class Connection {
 
   /** Counts one tick, and reports whether the node has left a ping unanswered. */
   boolean checkSilence(long now) {
-    if (hasInput) {
+    // The router still has a closed connection if close has run out of memory.
+    if (hasLostThread || isClosed) {
+      finishClose("a thread of the connection has failed, as it does without memory");
+      return false;
+    } else if (hasInput) {
       hasInput = false;
       silentTicks = 0;
     } else if (isAwaiting) {
@@ -163,9 +179,14 @@ final class Connection {
       if (CERTIFICATE_ALERT.matcher(message).find()) {
         node.certificateAlert = message;
       }
-      socket.close();
-      detach(listCalls(), message);
+      finishClose(message);
     }
+  }
+
+  private void finishClose(String message) {
+    isClosed = true;
+    socket.close();
+    detach(listCalls(), message);
   }
 
   /** Takes no further calls, and returns calls to the router. */
@@ -183,7 +204,7 @@ final class Connection {
   private void writeFrames() {
     try {
       socket.connect(node.address, router.discovery.tls(), FramedSocket.REQUEST_MAGIC, router.discovery.clusterId(), 0);
-      Timing.startThread("reader", this::readFrames);
+      startThread("reader", this::readFrames);
       for (Kv.RequestBatch batch = waitForBatch(); batch != null; batch = waitForBatch()) {
         socket.writeFrame(batch.toByteArray());
       }

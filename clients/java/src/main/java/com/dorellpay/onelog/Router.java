@@ -47,7 +47,7 @@ final class Router {
       Set.of(ErrorCode.ERROR_CODE_NOT_LEADER, ErrorCode.ERROR_CODE_UNAVAILABLE, ErrorCode.ERROR_CODE_TIMEOUT);
   private static final Set<RefusalReason> CALL_REASONS = Set.of(RefusalReason.REFUSAL_REASON_READ_FAILED,
       RefusalReason.REFUSAL_REASON_KEY_LOCKED, RefusalReason.REFUSAL_REASON_PARTICIPANT_FAILED);
-  /** The backoff after those reasons grows by this much for each delayed call, which bounds the rate of the repeats. */
+  /** After those reasons, and for a follower read, each delayed call adds this to the backoff, which bounds the rate. */
   private static final double REPEAT_INTERVAL_MS = 0.5;
   /** A refusal with one of these codes holds for all attempts. */
   private static final Set<ErrorCode> DEFINITE_CODES = Set.of(ErrorCode.ERROR_CODE_NOT_INTEGER, ErrorCode.ERROR_CODE_OVERFLOW,
@@ -94,12 +94,26 @@ final class Router {
     try {
       action.run();
     } finally {
-      if (!completions.isEmpty()) {
-        pendingCompletions = completions;
-        completions = new ArrayList<>();
+      try {
+        if (!completions.isEmpty()) {
+          List<Runnable> nextCompletions = new ArrayList<>();
+          pendingCompletions = completions;
+          completions = nextCompletions;
+        }
+      } finally {
+        lock.unlock();
       }
-      lock.unlock();
-      pendingCompletions.forEach(Runnable::run);
+      runCompletions(pendingCompletions);
+    }
+  }
+
+  private static void runCompletions(List<Runnable> pendingCompletions) {
+    for (int index = 0; index < pendingCompletions.size(); index++) {
+      try {
+        pendingCompletions.get(index).run();
+      } catch (OutOfMemoryError e) {
+        // The other callers must still wake up.
+      }
     }
   }
 
@@ -216,6 +230,7 @@ final class Router {
     if (call.acceptsFollower) {
       nodeId = getNextReplica(shard, shard.replicaIds.get(ThreadLocalRandom.current().nextInt(shard.replicaIds.size())), now);
     } else if (shard.isLeaderless && now < shard.probeTimes[call.kind]) {
+      call.releaseCredit();
       waitingShards.add(shard);
       shard.waitingCalls.get(call.kind).add(call);
       return;
@@ -346,7 +361,8 @@ final class Router {
     if (++call.failureCount <= 2) {
       sendAttempt(call, now);
     } else {
-      double sharedMs = CALL_REASONS.contains(error.getReason()) ? delayed.countCalls() * REPEAT_INTERVAL_MS : 0;
+      boolean isRateLimited = call.acceptsFollower || CALL_REASONS.contains(error.getReason());
+      double sharedMs = isRateLimited ? delayed.countCalls() * REPEAT_INTERVAL_MS : 0;
       // The other calls must not prolong a short lock.
       long minMs = (long) Math.min(sharedMs, 10 * Math.pow(4, call.failureCount - 3));
       delayed.addCall(call, now + Math.max(Timing.getBackoff(call.failureCount - 3, 10, 80), Timing.getBackoff(0, minMs, minMs)));
@@ -403,7 +419,8 @@ final class Router {
       try {
         runLocked(() -> runTick(Timing.getNow()));
         runLocked(() -> {
-          if (!isClosed && calls.countCalls() == 0 && connections.stream().noneMatch(connection -> connection.isAwaiting)) {
+          if (!isClosed && calls.countCalls() == 0 && completions.isEmpty()
+              && connections.stream().noneMatch(connection -> connection.isAwaiting)) {
             hasWork.awaitUninterruptibly();
           }
         });
