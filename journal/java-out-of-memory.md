@@ -15,4 +15,7 @@ An independent check by a model filled the heap for a moment, and went on.
 Both fixes only set a flag, because a handler that closes anything can itself run out of memory. For the same reason, a tick completes an interrupted `close`, and the router releases its lock whatever else fails.
 Python's feed skipped nothing, but by its code would have raised the same `MemoryError` at every read. It now reconnects, which has no test. Node already did.
 
-`TestJavaClient_ContinuesAfterItsHeapWasFull` has both workloads.
+`TestJavaFeed_SkipsNoBatchAfterItsHeapWasFull` covers the feed. The workload `calls` of its program makes 20 spikes beside 16 threads. It failed without the fix, and the script that found the bug passed 40 spikes with it.
+
+**Not fixed.** That workload still failed twice in at most ten runs, so it is no test. Once, a protobuf class had run out of memory in its initialization, and its `NoClassDefFoundError` ended the timer. The timer now catches that, but the class stays unusable.
+Once, threads waited for ever for the router's lock, which had no owner. The likely cause is an allocation within the `ReentrantLock` of Java 17. No fix was attempted for that.

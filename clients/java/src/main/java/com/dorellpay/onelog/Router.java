@@ -424,8 +424,9 @@ final class Router {
             hasWork.awaitUninterruptibly();
           }
         });
-      } catch (OutOfMemoryError e) {
+      } catch (OutOfMemoryError | LinkageError e) {
         // The application may free memory or threads. A call that has lost its attempt ends at its deadline, in a later tick.
+        // A class whose initialization has run out of memory throws a LinkageError at each later use.
       }
     }
   }
