@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/snapshot"
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/storage/disk"
 	"github.com/dorellpay/onelog/internal/storage/memtable"
 	"github.com/dorellpay/onelog/internal/storage/objectstore"
@@ -138,4 +139,21 @@ func TestMergeRuns_ReturnsTheLastRecordOfEachKeyInOrder(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []string{expectedKey, expected[expectedKey]}, []string{string(key), string(record)})
 	}
+}
+
+func TestSegment_HasTheFormatVersionOfItsRestorePoint(t *testing.T) {
+	opened, manifest := openArchive(t, t.TempDir(), Keys{}), &Manifest{Shards: []ShardFile{{FormatVersion: FirstFormatVersion}}}
+	for index, version := range []uint32{format.CurrentVersion, format.CurrentVersion + 1} {
+		sequence := uint64(index + 1)
+		data, err := opened.EncodeSegment(t.Context(), Segment{
+			Header: &nodev1.SegmentHeader{Sequence: sequence, PointSequence: sequence, PointFormatVersion: version}, Body: &nodev1.SegmentBody{},
+		})
+		require.NoError(t, err)
+		require.NoError(t, opened.CreateSegment(t.Context(), sequence, data))
+	}
+	header, err := opened.ReadHeader(t.Context(), 0, 1)
+	require.NoError(t, err)
+	require.EqualValues(t, format.CurrentVersion, manifest.AdvancePoint(header).GetFormatVersion())
+	_, err = opened.ReadHeader(t.Context(), 0, 2)
+	require.ErrorIs(t, err, disk.ErrNewerFormat)
 }

@@ -37,6 +37,8 @@ type Manifest struct {
 	// ArchiveID and LastSegment are 0 without a log. Otherwise the cut is at the end of that segment.
 	ArchiveID   uint64 `json:"archive_id,string,omitempty"`
 	LastSegment uint64 `json:"last_segment,omitempty"`
+	// LogFormatVersion exceeds that of the snapshots if the cluster was upgraded after them.
+	LogFormatVersion uint32 `json:"log_format_version,omitempty"`
 	// FollowsGap is set if the log of a shard does not continue that of the previous manifest.
 	FollowsGap  bool `json:"follows_gap,omitempty"`
 	IsEncrypted bool `json:"is_encrypted,omitempty"`
@@ -49,9 +51,9 @@ type Manifest struct {
 	shardEnds []shardEnd
 }
 
-// GetFormatVersion returns the highest format version of the shards.
+// GetFormatVersion returns the highest format version of the shards and the log.
 func (m *Manifest) GetFormatVersion() uint32 {
-	version := uint32(1)
+	version := max(1, m.LogFormatVersion)
 	for _, file := range m.Shards {
 		version = max(version, file.FormatVersion)
 	}

@@ -30,6 +30,7 @@ func (m *Manifest) AdvancePoint(header *nodev1.SegmentHeader) *Manifest {
 	if header.PointSequence > m.LastSegment {
 		point.LastSegment, point.CutTime = header.PointSequence, time.UnixMilli(int64(header.PointTimeMs)).UTC()
 		point.EndTime, point.ReplicaCount = point.CutTime, cmp.Or(int(header.PointReplicaCount), m.ReplicaCount)
+		point.LogFormatVersion = max(m.LogFormatVersion, header.PointFormatVersion)
 	}
 	return &point
 }

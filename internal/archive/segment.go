@@ -73,7 +73,7 @@ func (a *Archive) EncodeSegment(ctx context.Context, segment Segment) ([]byte, e
 	}
 	segment.Header.SizeBytes = 0
 	header, err := segment.Header.MarshalVT()
-	header = disk.EncodeFile(FirstFormatVersion, s2.Encode(nil, header))
+	header = disk.EncodeFile(max(FirstFormatVersion, segment.Header.PointFormatVersion), s2.Encode(nil, header))
 	data := slices.Concat(append([][]byte{binary.LittleEndian.AppendUint32(nil, uint32(len(header))), header}, blocks...)...)
 	segment.Header.SizeBytes = uint64(len(data))
 	return data, err

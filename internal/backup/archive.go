@@ -133,7 +133,7 @@ func (o *ArchiveOptions) reportPoint(pointTime time.Time) {
 	}
 }
 
-// refreshTopology keeps the replica count of the restore points current, and the nodes on which the reader retains the log.
+// refreshTopology keeps the replica count and the format version of the restore points current, and the nodes on which the reader retains the log.
 func (a *archiver) refreshTopology(ctx context.Context) error {
 	for {
 		a.client.RefreshTopology(ctx, keyspace.MetadataShard)

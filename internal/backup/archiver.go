@@ -187,6 +187,7 @@ func (a *archiver) beginLog(ctx context.Context) error {
 // copyPoint accepts a nil source.
 func copyPoint(target, source *nodev1.SegmentHeader) {
 	target.PointSequence, target.PointTimeMs, target.PointReplicaCount = source.GetPointSequence(), source.GetPointTimeMs(), source.GetPointReplicaCount()
+	target.PointFormatVersion = source.GetPointFormatVersion()
 }
 
 func (a *archiver) createSegment(ctx context.Context, segment archive.Segment) error {
@@ -292,7 +293,8 @@ func (a *archiver) markPoint(segment sealedSegment) (isPoint bool) {
 	isPoint = header.EndsAtCut && a.continuesManifest(header) && !segment.cutTime.Before(a.getManifest().AdvancePoint(a.header).CutTime)
 	if isPoint {
 		header.PointSequence, header.PointTimeMs = header.Sequence, uint64(segment.cutTime.UnixMilli())
-		header.PointReplicaCount = a.client.GetTopology().ReplicaCount
+		topology := a.client.GetTopology()
+		header.PointReplicaCount, header.PointFormatVersion = topology.ReplicaCount, max(header.PointFormatVersion, format.GetReservedVersion(topology))
 	}
 	return isPoint
 }
@@ -325,6 +327,7 @@ func (a *archiver) createManifest(ctx context.Context, confirmSegment func() err
 	manifest := newManifest(a.client.GetTopology())
 	manifest.Shards, manifest.EndTime, manifest.CutTime, manifest.HasEndMarker = files, time.Now().UTC(), segment.cutTime, true
 	manifest.ArchiveID, manifest.LastSegment, manifest.FollowsGap = a.label.ArchiveID, segment.Header.Sequence, followsGap
+	manifest.LogFormatVersion = format.GetReservedVersion(a.client.GetTopology())
 	manifest.StartTime = slices.MinFunc(files, func(a, b archive.ShardFile) int { return a.StartTime.Compare(b.StartTime) }).StartTime
 	return manifest, a.archive.CreateManifest(ctx, manifest, a.getManifest())
 }

@@ -325,9 +325,11 @@ type SegmentHeader struct {
 	CountedSequence uint64 `protobuf:"varint,11,opt,name=counted_sequence,json=countedSequence,proto3" json:"counted_sequence,omitempty"`
 	CountedBytes    uint64 `protobuf:"varint,12,opt,name=counted_bytes,json=countedBytes,proto3" json:"counted_bytes,omitempty"`
 	// The size of this segment. It is not stored, and is set after the header is encoded or decoded.
-	SizeBytes     uint64 `protobuf:"varint,13,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SizeBytes uint64 `protobuf:"varint,13,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
+	// The cluster's reserved format version at the newest restore point.
+	PointFormatVersion uint32 `protobuf:"varint,14,opt,name=point_format_version,json=pointFormatVersion,proto3" json:"point_format_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SegmentHeader) Reset() {
@@ -447,6 +449,13 @@ func (x *SegmentHeader) GetCountedBytes() uint64 {
 func (x *SegmentHeader) GetSizeBytes() uint64 {
 	if x != nil {
 		return x.SizeBytes
+	}
+	return 0
+}
+
+func (x *SegmentHeader) GetPointFormatVersion() uint32 {
+	if x != nil {
+		return x.PointFormatVersion
 	}
 	return 0
 }
@@ -792,7 +801,7 @@ const file_onelog_node_v1_archive_proto_rawDesc = "" +
 	"\arefusal\x18\x01 \x01(\tR\arefusal\x12\x1d\n" +
 	"\n" +
 	"shard_file\x18\x02 \x01(\fR\tshardFile\x12*\n" +
-	"\x11finished_shard_id\x18\x03 \x01(\rR\x0ffinishedShardId\"\x8f\x04\n" +
+	"\x11finished_shard_id\x18\x03 \x01(\rR\x0ffinishedShardId\"\xc1\x04\n" +
 	"\rSegmentHeader\x12\x1d\n" +
 	"\n" +
 	"archive_id\x18\x01 \x01(\x06R\tarchiveId\x12\x1a\n" +
@@ -809,7 +818,8 @@ const file_onelog_node_v1_archive_proto_rawDesc = "" +
 	"\x10counted_sequence\x18\v \x01(\x04R\x0fcountedSequence\x12#\n" +
 	"\rcounted_bytes\x18\f \x01(\x04R\fcountedBytes\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\r \x01(\x04R\tsizeBytes\"i\n" +
+	"size_bytes\x18\r \x01(\x04R\tsizeBytes\x120\n" +
+	"\x14point_format_version\x18\x0e \x01(\rR\x12pointFormatVersion\"i\n" +
 	"\fSegmentBlock\x12\"\n" +
 	"\rlast_shard_id\x18\x01 \x01(\rR\vlastShardId\x12\x1d\n" +
 	"\n" +

@@ -157,6 +157,7 @@ func (m *SegmentHeader) CloneVT() *SegmentHeader {
 	r.CountedSequence = m.CountedSequence
 	r.CountedBytes = m.CountedBytes
 	r.SizeBytes = m.SizeBytes
+	r.PointFormatVersion = m.PointFormatVersion
 	if rhs := m.Ranges; rhs != nil {
 		tmpContainer := make([]*LogRange, len(rhs))
 		for k, v := range rhs {
@@ -494,6 +495,9 @@ func (this *SegmentHeader) EqualVT(that *SegmentHeader) bool {
 		return false
 	}
 	if this.SizeBytes != that.SizeBytes {
+		return false
+	}
+	if this.PointFormatVersion != that.PointFormatVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -950,6 +954,11 @@ func (m *SegmentHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PointFormatVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PointFormatVersion))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.SizeBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SizeBytes))
@@ -1429,6 +1438,9 @@ func (m *SegmentHeader) SizeVT() (n int) {
 	}
 	if m.SizeBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SizeBytes))
+	}
+	if m.PointFormatVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PointFormatVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2581,6 +2593,25 @@ func (m *SegmentHeader) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SizeBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PointFormatVersion", wireType)
+			}
+			m.PointFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PointFormatVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4165,6 +4196,25 @@ func (m *SegmentHeader) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SizeBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PointFormatVersion", wireType)
+			}
+			m.PointFormatVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PointFormatVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
