@@ -212,7 +212,7 @@ func (v *service) ReadShard(request *nodev1.ShardRequest, stream nodev1.Node_Rea
 				return nil, err
 			}
 		}
-		return nil, s.transfers.SendShard(ctx, abort, request.ShardId, captureState, stream.Send)
+		return nil, s.transfers.SendShard(ctx, abort, request, captureState, stream.Send)
 	})
 	return err
 }

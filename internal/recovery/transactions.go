@@ -72,6 +72,7 @@ func readStates(ctx context.Context, client *cluster.Client, sources map[uint32]
 func readState(ctx context.Context, client *cluster.Client, address string, request *nodev1.ShardRequest) (*nodev1.AppliedState, error) {
 	ctx, cancel := context.WithTimeout(ctx, readStateTimeout)
 	defer cancel()
+	request.OmitsRecords = true
 	stream, err := client.GetNode(address).ReadShard(ctx, request)
 	if err != nil {
 		return nil, err

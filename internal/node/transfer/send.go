@@ -40,9 +40,12 @@ func getCaller(ctx context.Context) rpc.Process {
 
 // SendShard streams a snapshot to a command or a feed, or returns snapshot.ErrBusy. abort must end ctx.
 func (s *Service) SendShard(
-	ctx context.Context, abort context.CancelCauseFunc, shard uint32, captureState CaptureFunc, send snapshot.SendFunc,
+	ctx context.Context, abort context.CancelCauseFunc, request *nodev1.ShardRequest, captureState CaptureFunc, send snapshot.SendFunc,
 ) error {
-	send = limitSendTime(send, ProgressTimeout, abort)
+	shard, send := request.ShardId, limitSendTime(send, ProgressTimeout, abort)
+	if request.OmitsRecords {
+		return runInReadSlot(ctx, s.stateSlots, func() error { return s.sendState(shard, captureState, send) })
+	}
 	if getCaller(ctx).ID != "" {
 		// A node calls only for a feed. Its consumer may take hours, so it holds no slot of a backup or a repair.
 		return runInReadSlot(ctx, s.feedSlots, func() error { return s.writeCapture(ctx, shard, captureState, send) })
@@ -60,6 +63,16 @@ func runInReadSlot(ctx context.Context, slots *semaphore.Weighted, read func() e
 	}
 	defer slots.Release(1)
 	return read()
+}
+
+// sendState sends one chunk, which is no complete snapshot.
+func (s *Service) sendState(shard uint32, captureState CaptureFunc, send snapshot.SendFunc) error {
+	source, err := s.captureShard(shard, captureState)
+	if err != nil {
+		return err
+	}
+	source.View.Close()
+	return send(&nodev1.SnapshotChunk{State: source.State})
 }
 
 // writeSnapshot streams the local replica's state. It lowers the priority of the goroutine.

@@ -93,9 +93,9 @@ type Config struct {
 
 // Service sends and receives the snapshots of one store. It is safe for concurrent use.
 type Service struct {
-	config                                             Config
-	sendSlots, receiveSlots, shardReadSlots, feedSlots *semaphore.Weighted
-	sendRate, receiveRate                              *rate.Limiter
+	config                                                         Config
+	sendSlots, receiveSlots, shardReadSlots, feedSlots, stateSlots *semaphore.Weighted
+	sendRate, receiveRate                                          *rate.Limiter
 	// repairSources holds the IDs of the shards that a peer's repair is reading.
 	repairSources sync.Map
 	sources       sourceCounts
@@ -106,7 +106,7 @@ func NewService(config Config) *Service {
 	return &Service{
 		config: config, sendSlots: semaphore.NewWeighted(MaxCount), receiveSlots: semaphore.NewWeighted(MaxCount),
 		shardReadSlots: semaphore.NewWeighted(snapshot.MaxShardReadCount), feedSlots: semaphore.NewWeighted(snapshot.MaxShardReadCount),
-		sendRate: snapshot.NewLimiter(config.Rate), receiveRate: snapshot.NewLimiter(config.Rate),
+		stateSlots: semaphore.NewWeighted(snapshot.MaxShardReadCount), sendRate: snapshot.NewLimiter(config.Rate), receiveRate: snapshot.NewLimiter(config.Rate),
 		sources: sourceCounts{counts: map[uint32]int{}},
 	}
 }

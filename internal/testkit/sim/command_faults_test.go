@@ -19,6 +19,7 @@ import (
 	"github.com/dorellpay/onelog/internal/clock"
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/recovery"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/testkit/clustertest"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
@@ -158,24 +159,39 @@ func TestBackup_SucceedsWhileAnyOneNodeIsRefused(t *testing.T) {
 	})
 }
 
+// occupyReadSlots starts more slow exports of the tested shard than its leader serves at a time.
+func (s *simulation) occupyReadSlots() *sync.WaitGroup {
+	s.fillLargeShard()
+	var streams sync.WaitGroup
+	for range 2 {
+		exporter := s.requireAdminClient(s.adminDialer.Dial)
+		for range 2 {
+			streams.Go(func() {
+				assert.NoError(s.t, clustertest.ReadRecords(s.ctx, exporter, testedShard,
+					func(keyspace.Kind, []byte, keyspace.Record) error {
+						time.Sleep(time.Second)
+						return nil
+					}))
+			})
+		}
+	}
+	time.Sleep(time.Second)
+	return &streams
+}
+
+func TestListWaitingParts_WaitsForNoStreamOfAnotherCommand(t *testing.T) {
+	runIdleCluster(t, newLargeShardOptions(), func(s *simulation) {
+		defer s.occupyReadSlots().Wait()
+		ctx := cluster.WithRetryPolicy(s.ctx, cluster.RetryPolicy{Timeout: 2 * time.Second})
+		parts, err := recovery.ListWaitingParts(ctx, s.requireAdminClient(s.adminDialer.Dial))
+		require.NoError(s.t, err)
+		require.Empty(s.t, parts)
+	})
+}
+
 func TestBackup_WaitsForTheStreamsOfOtherCommands(t *testing.T) {
 	runIdleCluster(t, newLargeShardOptions(), func(s *simulation) {
-		s.fillLargeShard()
-		var streams sync.WaitGroup
-		defer streams.Wait()
-		for range 2 {
-			exporter := s.requireAdminClient(s.adminDialer.Dial)
-			for range 2 {
-				streams.Go(func() {
-					assert.NoError(s.t, clustertest.ReadRecords(s.ctx, exporter, testedShard,
-						func(keyspace.Kind, []byte, keyspace.Record) error {
-							time.Sleep(time.Second)
-							return nil
-						}))
-				})
-			}
-		}
-		time.Sleep(time.Second)
+		defer s.occupyReadSlots().Wait()
 		var isReported atomic.Bool
 		ctx := cluster.WithRetryPolicy(s.ctx, cluster.RetryPolicy{Timeout: 2 * time.Second, OnRetry: func(err error, elapsed time.Duration) {
 			isReported.CompareAndSwap(false, errors.Is(err, snapshot.ErrBusy) && elapsed > 2*time.Second)

@@ -3877,6 +3877,8 @@ type ShardRequest struct {
 	// ReadShard only: streams the local replica's state after its last log entry,
 	// which may be stale or uncommitted. It needs no leader and no majority.
 	Local bool `protobuf:"varint,2,opt,name=local,proto3" json:"local,omitempty"`
+	// ReadShard only: the caller reads only the state, so it need not wait for other snapshots. A node of format version 5 ignores it.
+	OmitsRecords bool `protobuf:"varint,3,opt,name=omits_records,json=omitsRecords,proto3" json:"omits_records,omitempty"`
 	// With local only.
 	Condition     *RecoveryCondition `protobuf:"bytes,10,opt,name=condition,proto3" json:"condition,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3923,6 +3925,13 @@ func (x *ShardRequest) GetShardId() uint32 {
 func (x *ShardRequest) GetLocal() bool {
 	if x != nil {
 		return x.Local
+	}
+	return false
+}
+
+func (x *ShardRequest) GetOmitsRecords() bool {
+	if x != nil {
+		return x.OmitsRecords
 	}
 	return false
 }
@@ -5481,10 +5490,11 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\"\x93\x01\n" +
 	"\x1aSetRecoveryTopologyRequest\x12?\n" +
 	"\tcondition\x18\x01 \x01(\v2!.onelog.node.v1.RecoveryConditionR\tcondition\x124\n" +
-	"\btopology\x18\x02 \x01(\v2\x18.onelog.node.v1.TopologyR\btopology\"\x80\x01\n" +
+	"\btopology\x18\x02 \x01(\v2\x18.onelog.node.v1.TopologyR\btopology\"\xa5\x01\n" +
 	"\fShardRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\rR\ashardId\x12\x14\n" +
-	"\x05local\x18\x02 \x01(\bR\x05local\x12?\n" +
+	"\x05local\x18\x02 \x01(\bR\x05local\x12#\n" +
+	"\romits_records\x18\x03 \x01(\bR\fomitsRecords\x12?\n" +
 	"\tcondition\x18\n" +
 	" \x01(\v2!.onelog.node.v1.RecoveryConditionR\tcondition\"\x85\x01\n" +
 	"\vRetainedLog\x12\x1f\n" +
