@@ -56,8 +56,8 @@ Four runs of over five minutes measured snapshots instead, because the scenario 
 
 ## What remains
 
-- **The p99 is two to six times its usual value during the catch-up, against an aim of two.** The p99 of all nodes' syncs rises from at most 1 ms to between 5 and 10 ms meanwhile, which points to the
-  shared disk, to which the follower writes up to 200 MiB/s. That figure includes the follower's own syncs, and no run had separate disks. The two loaders also leave none of the leader's four CPUs to the garbage collector.
+- **The p99 is two to six times its usual value during the catch-up on one machine, against an aim of two.** The p99 of all nodes' syncs rises from at most 1 ms to between 5 and 10 ms meanwhile, which points to the
+  shared disk, to which the follower writes up to 200 MiB/s. That figure includes the follower's own syncs. [Separate machines](#on-separate-machines) gave a smaller ratio. The two loaders also leave none of the leader's four CPUs to the garbage collector.
 - The limit is to read each byte once: 2.8 GiB in the last row, which is 11,000 reads of 256 KiB. The leader read about that many bytes, but in 80 times as many calls. Each worker reads the files for itself, each call
   reads the shards' location tables again, and shards that wait for an acknowledgement miss a read.
 
@@ -70,3 +70,21 @@ for 2 of 6 seeds (found by an independent check by a model). With two per load i
 
 The question: is the rise of the p99 caused by the shared disk, and does the rejoin take under 30 s after the whole retention? One machine cannot answer the first part.
 Five servers and one generator are the smallest cluster that can.
+
+Each had 4 vCPUs, 16 GiB and a disk of its own, with default settings and without TLS, at `b0350c32`. The load was 27,800 writes/s of `payments` on 167 shards and 1,111,111 accounts. One node was killed, and
+started without its marker and its page cache. The others dropped their page caches 20 s before that. A p99 is in ms, and is the median of those of single seconds. Every run was verified, and had no error.
+
+| Downtime | Ready after | p99 before the kill | In the 14 s before the start | During the catch-up | Its worst second |
+|---|---|---|---|---|---|
+| 30 s, three runs | 3.2, 2.2, 2.1 s | 11.0, 10.3, 8.6 | 10.9, 11.0, 6.7 | 9, 10, 10 | 10, 11, 11 |
+| 120 s, three runs | 6.4, 4.6, 5.1 s | 7.1, 8.6, 8.3 | 10.3, 7.8, 13.2 | 13, 8, 10.5 | 27, 14, 18 |
+| 370 s | 16.3 s | 10.8 | 8.5 | 12 | 22 |
+| 390 s | 17.2 s | 8.5 | 10.9 | 19.5 | 44 |
+| 630 s | 26.0 s | 27.8 | 11.2 | 17 | 51 |
+| 700 s, which needed snapshots | 16.2 s | 10.3 | 12.8 | 18 | 37 |
+
+The log grew by about 9 MB/s, so the default retention ended between 630 and 700 s. The time is about 41 ms per second of downtime, which is 29 s at that end: the promise holds with little slack.
+Against the seconds before the start, the p99 is at most 1.8 times as high, and against those before the kill 2.3 times in one run. Single seconds reach 4.6 times, but seconds without a catch-up also reached 65 and 77 ms.
+
+The usual p99 here is twice that of one machine, because of the network and of steal, so the smaller ratio does not prove that the shared disk was the cause. The absolute p99 during the catch-up is about the same in both.
+I first took the log's size for the entries that the follower lacked. The log keeps any size that it has reached, so the run of 390 s showed 6 GiB and needed half of that.
