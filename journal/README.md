@@ -186,13 +186,17 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | api | [An omitted or erased result read as an absent key, and two recipes gave wrong answers](omitted-results-and-recipes.md) | current |
 | backup | [An archive reported restore points that could not be restored](archive-confirms-its-storage.md) | current |
 | backup | [An archive records its end, and a manifest has one successor](archive-end-and-manifest-chain.md) | current |
+| backup | [The log of an archive that spans an upgrade has the old format version](archive-log-format-version.md) | current |
 | backup | [The loss of a cluster lost far more than 5 s](archive-progress-is-a-restore-point.md) | current |
 | backup | [A gap in one shard's log stopped the archiving of all others](archive-stops-during-a-gap.md) | current |
+| backup | [A backup makes `resume` fail](backup-blocks-resume.md) | current |
 | backup | [`backup --check` called an intact archive damaged during a prune](check-beside-prune.md) | current |
 | backup | [`backup`, `export` and `verify` failed although every shard served](commands-under-faults.md) | current |
+| backup | [A restore is silent while it omits records](derived-snapshot-is-silent.md) | current |
 | backup | [An export had an expiry that no import accepts](export-beyond-year-9999.md) | current |
 | backup | [An import skipped the lines that a recovery had lost](import-across-recovery.md) | current |
 | backup | [An import resumed its first chunk after a recovery](import-first-chunk-across-recovery.md) | current |
+| backup | [An import failed at its timeout although it made progress](import-timeout-despite-progress.md) | current |
 | backup | [An imported idempotency record crashed each leader](imported-result-crash.md) | current |
 | backup | [`export X` deleted an existing `X.lock`](lock-deletes-file.md) | current |
 | backup | [Requests to object storage hung or gave up](object-store-retries.md) | current |
@@ -201,6 +205,9 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | client | [A chunked PUT in HTTP/1.0 stored an empty value](chunked-http10-put.md) | current |
 | client | [A client's failure detection kept its own network saturated](client-congestion-collapse.md) | current |
 | client | [A client measured its path by the connection that had lost no packet](client-congestion-with-loss.md) | open |
+| client | [Java reported a timeout for a revoked certificate](java-misses-revocation.md) | current |
+| client | [After an OutOfMemoryError, a Java feed skipped a batch and calls failed for a minute](java-out-of-memory.md) | current |
+| client | [The Go client's repeats for a locked key saturated a healthy node](locked-calls-saturate-the-node.md) | current |
 | client | [Reused versions](reused-versions.md) | current |
 | client | [The calls of a revoked client ended as timeouts](revoked-certificate-looks-like-timeout.md) | current |
 | client | [Requests that did not route around one fault](routing-around-one-link.md) | current |
@@ -220,12 +227,15 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | consensus | [A returning follower catches up with two system calls per entry](catch-up-in-file-order.md) | current |
 | consensus | [A comparison left a live majority without a leader](comparison-waits.md) | current |
 | consensus | [A restarted voter does not rejoin while its link to the leader is cut](cut-link-blocks-rejoin.md) | superseded by [quiet-leaders](quiet-leaders.md) |
+| consensus | [A peer whose connections kept failing prevented elections](flapping-peer-blocks-election.md) | current |
 | consensus | [A crash during a start discarded the marker](interrupted-start-marker.md) | current |
 | consensus | [A marker after membership changes that its replica has missed](missed-removal.md) | current |
 | consensus | [A cluster of one node waits for a node that has never voted](only-voter-waits-for-added-node.md) | superseded by [at-least-three-replicas](at-least-three-replicas.md) |
 | consensus | [A marker that was counted in an outdated membership](outdated-marker.md) | current |
 | consensus | [The rejection of an old pre-vote delayed a failover](outdated-pre-vote.md) | current |
+| consensus | [A voter that had missed a change completed no bare majority until the change's poll](poll-before-commit.md) | current |
 | consensus | [A slow follower overflows its connection's queue, and its waiting snapshots count as failures](slow-follower-queue.md) | current |
+| consensus | [A leader whose link was slower than its load could not hand over](slow-link-keeps-leader.md) | open |
 | consensus | [A large message never finished on a slow link](slow-links.md) | current |
 | consensus | [A peer that keeps reconnecting blocks the activation of all replicas](slow-peer-blocks-activation.md) | current |
 | consensus | [A snapshot overwrites a diverged replica](snapshot-divergence.md) | current |
@@ -233,6 +243,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | consensus | [A leader that could not commit blocked a healthy majority](stalled-leader-blocks-majority.md) | current |
 | consensus | [A leader that could not serve kept its shards, and looked healthy](unfit-nodes.md) | current |
 | damage | [Repairs that failed, or stalled other keys](blocked-repairs.md) | current |
+| damage | [Damage to several sectors of an unsealed frame condemns the store](damaged-frames-condemn-stores.md) | open |
 | damage | [A damaged last frame passed as a torn write](damaged-last-frame.md) | current |
 | damage | [An idle replica did not replace its damaged state](idle-damaged-state.md) | current |
 | damage | [An interrupted start excluded unloaded replicas from repairs](interrupted-start-positions.md) | current |
@@ -248,6 +259,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | damage | [An unreadable state stopped all shards of a node](salvage-without-state.md) | current |
 | damage | [The scrub missed damage in cached tables, and in those without records](scrub-misses-cached-damage.md) | current |
 | damage | [A damaged table of several shards blocked the check before an erasure](shared-table-blocks-check.md) | current |
+| damage | [A damaged state block overlapped every gap of a compacted table](state-block-overlaps-compacted-block.md) | open |
 | damage | [A replica that is not loaded was no source of a repair](unloaded-repair-sources.md) | current |
 | damage | [Unreadable records in runs counted as absent](unreadable-is-not-absent.md) | current |
 | damage | [An unreadable copy of the MANIFEST stopped every start](unreadable-manifest-copy.md) | current |
@@ -260,7 +272,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | feed | [A job of small erasures stopped all cuts](erasures-stop-cuts.md) | current |
 | feed | [The feed lacked what the manual's recipes need](feed-lacks-what-recipes-need.md) | current |
 | feed | [Consumers silently missed or repeated changes](feed-misses-or-repeats-changes.md) | current |
-| feed | [Rebuilding all of a shard's nodes in turn expires a young cursor](rebuilds-expire-cursors.md) | open |
+| feed | [Rebuilding all of a shard's nodes in turn expired a young cursor](rebuilds-expire-cursors.md) | current |
 | feed | [A consumer with a constant cost per batch fell behind without bound](slow-consumers-fall-behind.md) | current |
 | feed | [Cursors that were seconds old expired](young-cursors-expire.md) | current |
 | fleet | [`node add` succeeded before a new disk was adopted](add-succeeds-before-adoption.md) | current |
@@ -268,8 +280,10 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | fleet | [With three replicas, one cut link blocked a rebuild](cut-link-blocks-rebuild.md) | current |
 | fleet | [A drain skipped the limit of replicas per node](drain-replica-limit.md) | current |
 | fleet | [`node drain` and `node add` succeeded without their effect](fleet-commands-succeed-early.md) | current |
+| fleet | [A hot shard got no node of its own while all nodes were saturated](hot-shard-without-room.md) | current |
 | fleet | [Other processes moved the leaders of an idle cluster](idle-leader-moves.md) | current |
 | fleet | [An interrupted init](interrupted-init.md) | current |
+| fleet | [Leaders kept moving if all hosts withheld CPU time](noise-of-withheld-cpu-time.md) | current |
 | fleet | [A slow node kept the leaders that it had just gained for a minute](recently-moved-leaders.md) | current |
 | fleet | [A node that only a relay reached was never replaced](relayed-node-not-replaced.md) | current |
 | fleet | [A removal left a majority that took no writes](removal-beside-stalled-voters.md) | current |
@@ -312,9 +326,12 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | overload | [A busy participant bypassed admission control](busy-participant.md) | current |
 | overload | [Open streams locked out other clients, and administrative messages had no charge](calls-share-by-certificate.md) | current |
 | overload | [A bulk load left its compactions to the payments](compaction-debt.md) | current |
+| overload | [Requests that waited for an erasure kept their credits and memory](erasure-waiters-keep-credits.md) | current |
 | overload | [Transfers to a failed copyset start credits on healthy nodes](failed-copyset-starts-credits.md) | open |
 | overload | [A mild overload stayed at the fixed limits without credits](fixed-limit-without-credits.md) | current |
+| overload | [A hung compaction delayed bulk writes again after each flush](flushes-count-as-compaction-progress.md) | current |
 | overload | [The handler queue refused nothing at a lasting wait of 60 ms](handler-queue-limit.md) | current |
+| overload | [The handler queue refused requests while it drained after a pause](handler-queue-refuses-after-a-pause.md) | current |
 | overload | [One overloaded copyset made clients shed requests for healthy ones](healthy-copyset-sheds.md) | current |
 | overload | [The queue of a shared account delayed other keys, and its onset wasted begun transactions](hot-queue.md) | current |
 | overload | [A slot that became hot forgot the age of its slowdown](hot-slot-forgets-the-slowdown.md) | current |
@@ -351,6 +368,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | recovery | [The format version fell from 6 to 5 after `trust-disks`](format-version-falls-after-trust.md) | current |
 | recovery | [Nine empty starts of one node blocked `recover`](former-stores-block-recover.md) | current |
 | recovery | [A repeated recovery ignored two kinds of fenced store](ignored-fenced-stores.md) | superseded by [smaller-recover](smaller-recover.md) |
+| recovery | [A wall clock chose between two trusted histories](incomparable-histories.md) | current |
 | recovery | [`inspect` called an intact store damaged after a crash during `recover`](inspect-compares-replaced-log.md) | current |
 | recovery | [An interrupted recovery lost later writes](interrupted-recover.md) | superseded by [smaller-recover](smaller-recover.md) |
 | recovery | [The controller erased a named node with the last readable copy of a record](last-intact-replica-erased.md) | superseded by [smaller-recover](smaller-recover.md) |
@@ -428,6 +446,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | space | [Full disks had no exit](reserve-used-up.md) | current |
 | space | [A restart let a voter's removal pass beside full disks](restart-permits-removal-beside-full-disks.md) | current |
 | space | [A start failed on a disk that obsolete tables had filled](start-on-full-disk.md) | current |
+| storage | [A checksum delayed the purge of other shards](checksum-delays-purge.md) | current |
 | storage | [Disks stayed full after deletions and expiries, and queue scans stayed slow](dead-bytes-are-measured.md) | current |
 | storage | [A start restored a frame that an earlier start had discarded](discarded-frame-restored.md) | current |
 | storage | [`replay_bytes` after an interrupted snapshot](interrupted-snapshot-replay-bytes.md) | current |
@@ -440,7 +459,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | storage | [Deletes leaked the metadata of tables](table-statistics-queue.md) | current |
 | storage | [A torn write of a padded value counted as a certain loss](torn-padded-values.md) | current |
 | testing | [A timer without a delay crashed the race detector](expired-timers-crash-race-detector.md) | current |
-| testing | [Three tests were loosened, and two alerts were silent without a target](loosened-tests.md) | open |
+| testing | [Three tests were loosened, and two alerts were silent without a target](loosened-tests.md) | current |
 | testing | [The gate failed now and then on unchanged code](mutation-missed-by-a-compaction.md) | current |
 | time | [An aborted start invalidated the clock leads](aborted-start-clock-leads.md) | current |
 | time | [The first append after a step back was lost](append-before-a-rewind.md) | current |
@@ -467,6 +486,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | time | [A record returned after a stale read had found it expired](stale-read-revival.md) | current |
 | time | [After a restart, some shards added 10 s to new TTLs](starting-voter-lengthens-ttl.md) | current |
 | time | [The wall clock of a starting node ended TTLs](starting-wall-clock.md) | current |
+| time | [Suspended holds delayed the refunds of an outage](suspended-holds-delay-refunds-after-outage.md) | current |
 | time | [Suspended holds delayed other refunds after each election](suspended-holds-delay-refunds.md) | current |
 | time | [One running node did not keep a large cluster's time](time-of-running-node.md) | current |
 | time | [An unreadable block of the clock leads stopped every start](unreadable-clock-leads.md) | current |
