@@ -53,5 +53,5 @@ unknown outcomes in four of five runs, against 6,000 to 162,000 beside it. With 
 They filled the home's budget of calls to that shard, which refused 11 and 17 other transfers in two runs, and started credits in one, without a shed write.
 `TestExpectedFailure_PrepareDoesNotWaitForTheUnansweredQueryOfAHolder` shows that wait. The [repeats afterwards](locked-calls-saturate-the-node.md) were a further cause.
 
-**Tests.** `TestTransaction_ThatIsRefusedAtOnceIsLoadOnlyIfItsParticipantVotes` replaces the expected failure, which gave the controller refusals that it no longer gets.
+**Tests.** `TestTransaction_ThatIsRefusedAtOnceIsLoadOnlyIfItsParticipantVotes` replaces the expected failure, which gave the controller refusals that it no longer gets. `TestOverload_IsInferredFromImmediateRefusalsOnlyWithoutALongWait` has that load, and checks that the server keeps them from the controller.
 `TestStream_ServesAHealthyShardWithoutCreditsWhileItForwardsToASilentLeader` had a healthy write wait for 5.5 s.

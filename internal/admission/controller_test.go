@@ -267,6 +267,17 @@ func TestController_KeepsAMinimumWindowOnABusyNodeWithSlowCommits(t *testing.T) 
 	}
 }
 
+// A client obeys a single credit for CreditLifetime, and sheds the second of two concurrent requests meanwhile.
+func TestController_GivesSeveralCreditsSoonAfterAnOverloadOfABusyNode(t *testing.T) {
+	m := newNodeModel(5000)
+	m.GetUtilization, m.commitDelay = func() float64 { return 1 }, time.Millisecond
+	m.runFor(2000, 50)
+	m.runFor(6000, 300)
+	require.InDelta(t, 0.2, m.credits.window, 0.15)
+	m.runFor(1000, 50)
+	require.True(t, !m.HasCredits() || m.credits.window >= 2, "window of %v", m.credits.window)
+}
+
 // The node's disk is the bottleneck, so it is idle, and its target is above what the timeout allows.
 func TestController_LeavesTheSheddingToClientsIfAnIdleNodeHasAQueue(t *testing.T) {
 	for _, timeout := range []time.Duration{300 * time.Millisecond, time.Minute} {

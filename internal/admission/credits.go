@@ -169,10 +169,12 @@ func (w *creditWindow) finishRound(now time.Duration) {
 	w.extraLatency = min(w.extraLatency, 2*w.previousLatency)
 	// A pause is many latencies long, and each change of it adds to the latency in full, so a busy node needs smaller steps.
 	exponent := min(max(w.window/w.meanCost, 0.25, 1-2*w.queueShare), 1) / 2
-	step := min(max(math.Pow(float64(target)/float64(max(latency, 1)), exponent), minWindowStep), maxWindowStep-(maxWindowStep-maxBusyStep)*w.queueShare)
+	minStep, maxStep := minWindowStep, maxWindowStep-(maxWindowStep-maxBusyStep)*w.queueShare
 	if isAtMinimum {
-		step = max(step, 1)
+		// The largest step adds under minBacklogCount/2 requests, which are no queue on a busy node either.
+		minStep, maxStep = 1, maxWindowStep
 	}
+	step := min(max(math.Pow(float64(target)/float64(max(latency, 1)), exponent), minStep), maxStep)
 	if w.round.hasLateRequest {
 		// The served requests are then only the fastest.
 		step = min(step, 1)

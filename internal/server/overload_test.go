@@ -23,6 +23,7 @@ import (
 	"github.com/dorellpay/onelog/internal/network"
 	"github.com/dorellpay/onelog/internal/node"
 	"github.com/dorellpay/onelog/internal/request"
+	"github.com/dorellpay/onelog/internal/shard"
 	"github.com/dorellpay/onelog/internal/testkit/servertest"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -325,6 +326,43 @@ func TestOverload_IsNotInferredFromTransactionsThatWaitForAFailedShard(t *testin
 		offerLoad(t, send, 1, 8*time.Second).pending.Wait()
 		require.Zero(t, store.GetStats().OverloadCount)
 	})
+}
+
+// A shard reports a long wait before it refuses a transaction for a participant that sends no votes.
+func TestOverload_IsInferredFromImmediateRefusalsOnlyWithoutALongWait(t *testing.T) {
+	const refusalsPerMs = 16
+	for _, hasLongWait := range []bool{false, true} {
+		runTest(t, func(t *testing.T, c *servertest.Cluster) {
+			c.SetHandler(func(a servertest.Attempt) {
+				if a.Shard == 1 {
+					a.Apply()
+					return
+				}
+				if hasLongWait {
+					a.Sink.(shard.WaitObserver).ObserveLongWait()
+				}
+				a.Reply(request.NewRefusal(0, request.NewRefusalError(request.ReasonWorkerLimit, "mock limit")))
+			})
+			stream, err := c.NewStub(1).Stream(t.Context())
+			require.NoError(t, err)
+			message := new(onelogv1.RequestBatch)
+			for index := range 1 + refusalsPerMs {
+				operation := &onelogv1.Operation{Type: request.Put, Key: servertest.FindKey(uint32(min(index+1, 2)))}
+				message.Requests = append(message.Requests, &onelogv1.Request{TimeoutMs: 2000, Operations: []*onelogv1.Operation{operation}})
+			}
+			hasCredits := false
+			for endTime := time.Now().Add(3 * time.Second); time.Now().Before(endTime) && !hasCredits; time.Sleep(time.Millisecond) {
+				require.NoError(t, stream.Send(message))
+				for responseCount := 0; responseCount < len(message.Requests); {
+					batch, err := stream.Recv()
+					require.NoError(t, err)
+					responseCount += len(batch.Responses)
+					hasCredits = hasCredits || batch.CreditCount+batch.HotCreditCount > 0
+				}
+			}
+			require.Equal(t, !hasLongWait, hasCredits)
+		})
+	}
 }
 
 func TestOverload_SparesALightHTTPCallerBesideAFlood(t *testing.T) {
