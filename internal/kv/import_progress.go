@@ -10,39 +10,67 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
+const (
+	// failedPositionsFormatVersion is the format version from which an importProgress has failed.
+	failedPositionsFormatVersion = 6
+	// failedPositionsMarker exceeds the first number of every encoded indexBitmap.
+	failedPositionsMarker = uint64(len(indexBitmap{})) + 1
+)
+
+// indexBitmap is a set of the indexes of one batch.
+type indexBitmap [request.MaxImportBatchSize / 8]byte
+
 // importProgress is the set of one import's writes that a shard has applied: all
 // batches before batch, and the indexes in bitmap. It is stored as a session record
 // in the entry of each write, and has no expiry until the import ends.
 type importProgress struct {
-	batch  uint64
-	bitmap [request.MaxImportBatchSize / 8]byte
+	batch uint64
+	// failed is the part of bitmap whose conditions have failed.
+	bitmap, failed indexBitmap
 }
 
 // decodeImportProgress is the inverse of appendEncoding.
 func decodeImportProgress(encoded []byte) (progress importProgress) {
 	decoder := wire.NewDecoder(encoded)
 	progress.batch = decoder.ReadUvarint()
-	fullByteCount := int(decoder.ReadUvarint())
-	progress.fillBytes(fullByteCount)
-	copy(progress.bitmap[fullByteCount:], decoder.ReadRaw(decoder.Len()))
+	fullByteCount := decoder.ReadUvarint()
+	if fullByteCount == failedPositionsMarker {
+		progress.failed.setBytes(decoder.ReadUvarint(), decoder.ReadBytes())
+		fullByteCount = decoder.ReadUvarint()
+	}
+	progress.bitmap.setBytes(fullByteCount, decoder.ReadRaw(decoder.Len()))
 	return progress
 }
 
-func (p *importProgress) fillBytes(byteCount int) {
-	for index := range byteCount {
-		p.bitmap[index] = 0xFF
+func (p *importProgress) appendEncoding(buffer []byte) []byte {
+	buffer = binary.AppendUvarint(buffer, p.batch)
+	if p.failed != (indexBitmap{}) {
+		fullByteCount, rest := p.failed.splitBytes()
+		buffer = wire.AppendBytes(binary.AppendUvarint(binary.AppendUvarint(buffer, failedPositionsMarker), fullByteCount), rest)
 	}
+	fullByteCount, rest := p.bitmap.splitBytes()
+	return append(binary.AppendUvarint(buffer, fullByteCount), rest...)
 }
 
-// appendEncoding omits the bitmap's full prefix and empty suffix, so writes that arrive in order leave one byte of it.
-func (p *importProgress) appendEncoding(buffer []byte) []byte {
-	fullByteCount := 0
-	for fullByteCount < len(p.bitmap) && p.bitmap[fullByteCount] == 0xFF {
+// splitBytes omits the full prefix and the empty suffix, so writes that arrive in order leave one byte.
+func (b *indexBitmap) splitBytes() (fullByteCount uint64, rest []byte) {
+	for fullByteCount < uint64(len(b)) && b[fullByteCount] == 0xFF {
 		fullByteCount++
 	}
-	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, p.batch), uint64(fullByteCount))
-	return append(buffer, bytes.TrimRight(p.bitmap[fullByteCount:], "\x00")...)
+	return fullByteCount, bytes.TrimRight(b[fullByteCount:], "\x00")
 }
+
+// setBytes is the inverse of splitBytes.
+func (b *indexBitmap) setBytes(fullByteCount uint64, rest []byte) {
+	for index := range fullByteCount {
+		b[index] = 0xFF
+	}
+	copy(b[fullByteCount:], rest)
+}
+
+func (b *indexBitmap) hasIndex(index uint32) bool { return b[index/8]&(1<<(index%8)) != 0 }
+
+func (b *indexBitmap) addIndex(index uint32) { b[index/8] |= 1 << (index % 8) }
 
 // addPosition returns false if the set already has position.
 func (p *importProgress) addPosition(position *onelogv1.ImportPosition) (isNew bool) {
@@ -52,12 +80,11 @@ func (p *importProgress) addPosition(position *onelogv1.ImportPosition) (isNew b
 		*p = importProgress{batch: position.Batch}
 	}
 	if position.EndsImport {
-		p.fillBytes(len(p.bitmap))
+		p.bitmap.setBytes(uint64(len(p.bitmap)), nil)
 		return true
 	}
-	bits, mask := &p.bitmap[position.Index/8], byte(1)<<(position.Index%8)
-	isNew = *bits&mask == 0
-	*bits |= mask
+	isNew = !p.bitmap.hasIndex(position.Index)
+	p.bitmap.addIndex(position.Index)
 	return isNew
 }
 
@@ -73,6 +100,9 @@ func (e *Evaluator) evaluateAtImportPosition(task *Task, scratch *Scratch) *onel
 	if !progress.addPosition(position) {
 		repeat := newResponse(onelogv1.Outcome_OUTCOME_APPLIED, 1)
 		repeat.Results[0].Version = scratch.records[0].Version
+		if position.Batch == progress.batch && progress.failed.hasIndex(position.Index) {
+			repeat.Outcome = request.ConditionFailed
+		}
 		return repeat
 	}
 	if refusal := e.checkSessionExpiry(task.Request.Session); refusal != nil {
@@ -88,6 +118,9 @@ func (e *Evaluator) evaluateAtImportPosition(task *Task, scratch *Scratch) *onel
 	}
 	if response == nil {
 		return nil
+	}
+	if response.Outcome == request.ConditionFailed && e.host.GetFormatVersion() >= failedPositionsFormatVersion {
+		progress.failed.addIndex(position.Index)
 	}
 	scratch.record = progress.appendEncoding(keyspace.AppendRecord(scratch.record[:0], next))
 	e.addRecord(task, progressIndex, scratch)

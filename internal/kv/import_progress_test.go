@@ -49,6 +49,39 @@ func TestImportPosition_IsWrittenOnceInAnyOrderAndAfterAnyTime(t *testing.T) {
 	})
 }
 
+func TestImportPosition_RepeatsTheOutcomeOfItsCondition(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		shard, outcomes := newTestShard(t), map[uint32]onelogv1.Outcome{}
+		shard.formatVersion = rapid.Uint32Range(failedPositionsFormatVersion-1, failedPositionsFormatVersion).Draw(t, "formatVersion")
+		putIfAbsent := func(batch uint64, index uint32) onelogv1.Outcome {
+			message := shard.buildPositionedPut(&onelogv1.ImportPosition{ImportId: 1, Batch: batch, Index: index})
+			message.Operations[0].Condition = onelogv1.Condition_CONDITION_ABSENT
+			return shard.executeRequest(message).Outcome
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"write": func(t *rapid.T) {
+				firstIndex, exists := rapid.SampledFrom([]uint32{0, 3, 9, 700, request.MaxImportBatchSize - 12}).Draw(t, "firstIndex"), rapid.Bool().Draw(t, "exists")
+				for offset := range rapid.Uint32Range(1, 12).Draw(t, "count") {
+					index := firstIndex + offset
+					expected, isRepeat := outcomes[index]
+					if !isRepeat && exists {
+						shard.executeRequest(buildPut(fmt.Sprint("key", index), nil, 0))
+						expected = request.ConditionFailed
+					} else if !isRepeat || shard.formatVersion < failedPositionsFormatVersion {
+						expected = request.Applied
+					}
+					require.Equal(t, expected, putIfAbsent(1, index))
+					outcomes[index] = expected
+				}
+			},
+			"restart": func(*rapid.T) { shard.flushAll(); shard.restartShard() },
+		})
+		shard.deleteRecord("key0")
+		require.Equal(t, request.Applied, putIfAbsent(2, 0))
+		require.Equal(t, request.Applied, putIfAbsent(2, 0), "a repeat in the next batch")
+	})
+}
+
 func TestImportPosition_RaisesTheVersionsToTheTime(t *testing.T) {
 	shard := newTimedShard(t)
 	response := shard.executeRequest(shard.buildPositionedPut(&onelogv1.ImportPosition{ImportId: 1, Batch: 1}))

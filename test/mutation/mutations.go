@@ -117,8 +117,13 @@ var mutations = append([]mutation{
 	},
 	{
 		name:         "import_progress_ignored",
-		replacements: []replacement{{"internal/kv/import_progress.go", "isNew = *bits&mask == 0", "isNew = true"}},
+		replacements: []replacement{{"internal/kv/import_progress.go", "isNew = !p.bitmap.hasIndex(position.Index)", "isNew = true"}},
 		tests:        []testName{{"internal/kv", "TestImportPosition_IsWrittenOnceInAnyOrderAndAfterAnyTime"}},
+	},
+	{
+		name:         "import_repeat_hides_failed_condition",
+		replacements: []replacement{{"internal/kv/import_progress.go", "progress.failed.addIndex(position.Index)", ""}},
+		tests:        []testName{{"internal/kv", "TestImportPosition_RepeatsTheOutcomeOfItsCondition"}},
 	},
 	{
 		name:         "session_records_ignored",

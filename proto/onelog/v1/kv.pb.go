@@ -1479,7 +1479,8 @@ func (x *Step) GetOrigin() []byte {
 }
 
 // ImportPosition identifies one write of an import, across processes and without a time
-// limit. A shard applies each position once, and answers a repeat as applied. The result of
+// limit. A shard applies each position once, and answers a repeat as applied, or from format
+// version 6 as a failed condition if that was its outcome in the latest batch. The result of
 // a repeat has the key's stored version if the operation has Imported, and otherwise 0.
 type ImportPosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
