@@ -14,9 +14,10 @@ type Increment struct {
 	Min, Max int64
 }
 
-// NegateBounds takes an increment that exceeds a bound. It returns one without a delta, whose bound holds exactly while that is so.
+// NegateBounds takes an increment that exceeds a bound. It returns one without a delta, whose bounds hold exactly while that is so
+// and the sum does not overflow, which would be another outcome.
 func (i *Increment) NegateBounds() Increment {
-	negated := Increment{Counter: i.Counter, Min: math.MinInt64, Max: math.MaxInt64}
+	negated := Increment{Counter: i.Counter, Min: math.MinInt64 - min(i.Delta, 0), Max: math.MaxInt64 - max(i.Delta, 0)}
 	// A limit that overflows is beyond every counter.
 	if i.Counter+i.Delta < i.Min {
 		if limit := i.Min - 1 - i.Delta; limit >= i.Counter {

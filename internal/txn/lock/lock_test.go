@@ -106,8 +106,22 @@ func TestNegateBounds_HoldsForExactlyTheCountersThatDeclineByTheSameBound(t *tes
 		if increment.Counter+increment.Delta < increment.Min {
 			exceedsBound = sum.Cmp(big.NewInt(increment.Min)) < 0
 		}
-		require.Equal(t, exceedsBound, getOutcome(other, increment.NegateBounds()) == "applied")
+		require.Equal(t, exceedsBound && sum.IsInt64(), getOutcome(other, increment.NegateBounds()) == "applied")
 	})
+}
+
+func TestNegateBounds_AdmitsNoIncrementAfterWhichTheDeclinedOneOverflows(t *testing.T) {
+	for _, declined := range []Increment{
+		{Counter: math.MaxInt64 - 6, Delta: 5, Min: math.MinInt64, Max: math.MaxInt64 - 3},
+		{Counter: math.MinInt64 + 6, Delta: -5, Min: math.MinInt64 + 3, Max: math.MaxInt64},
+	} {
+		var table Table
+		table.Grant(&Holder{AttemptID: 1, Claims: []Claim{{Key: []byte(testKey), Mode: Escrow, Increment: declined.NegateBounds()}}})
+		for magnitude, expected := range map[int64]bool{1: true, 2: false} {
+			other := Increment{Counter: declined.Counter, Delta: magnitude * declined.Delta / 5, Min: math.MinInt64, Max: math.MaxInt64}
+			require.Equal(t, expected, table.IsAdmitted(&Claim{Key: []byte(testKey), Mode: Escrow, Increment: other}, 0, true), "delta %d", other.Delta)
+		}
+	}
 }
 
 // testRequest is a request with one mode on its keys. Its name is its priority as a letter.
