@@ -121,6 +121,27 @@ func TestSweep_ChecksNoRecordWhoseExpiryMeetsAStuckHolder(t *testing.T) {
 	require.Equal(t, "25", string(shard.readRecord(refundKey).Value))
 }
 
+func TestSweep_RetriesBehindAStuckHolderBeforeABlockedRecord(t *testing.T) {
+	shard, prepare := newTestShard(t), buildPut("{p}/stuck", []byte("0"), 0)
+	shard.executeRequest(buildPut(refundKey, []byte("text"), 0))
+	shard.executeRequest(buildHold(t, "{p}/blocked", 5, 25))
+	hold := buildPut("{p}/hold", []byte("0"), 6)
+	require.Nil(t, request.SetOnExpiry(hold.Operations[0], []*onelogv1.Operation{{Type: request.Increment, Key: prepare.Operations[0].Key, Delta: 25}}))
+	shard.executeRequest(hold)
+	prepare.Session, prepare.Step = nil, &onelogv1.Step{Type: request.Prepare, AttemptId: 1}
+	intentID := shard.executeRequest(prepare).IntentId
+	locks := shard.evaluator.GetLocks()
+	locks.MarkStuck(locks.FindHolder(1))
+	shard.now += 10
+	shard.sweepAll()
+	require.Equal(t, "{p}/blocked", string(shard.evaluator.GetBlockedExpiryKey()))
+
+	shard.executeRequest(&onelogv1.Request{Step: &onelogv1.Step{Type: request.Commit, AttemptId: 1, IntentId: intentID}})
+	shard.now += lockedRetryIntervalMs
+	shard.sweepAll()
+	require.Equal(t, "25", string(shard.readRecord("{p}/stuck").Value))
+}
+
 func TestOnExpiry_RunsBeforeTheFirstReadAtItsDeadline(t *testing.T) {
 	shard := newTestShard(t)
 	shard.executeRequest(buildHold(t, "{p}/hold", 100, 25))

@@ -58,7 +58,12 @@ type sweepState struct {
 	lastKind sweepKind
 	// foundCount is the number of due timers that the last scan of them has found.
 	foundCount int
-	// retryCount failed attempts are repeated at retryTimeMs, and none later.
+	// Each retry interval has its own schedule, or the longer one would delay the attempts of the shorter.
+	blockedRetries, stuckRetries retrySchedule
+}
+
+// retrySchedule is the last group of failed attempts: retryCount are repeated at retryTimeMs, and none later.
+type retrySchedule struct {
 	retryTimeMs uint64
 	retryCount  int
 }
@@ -136,14 +141,18 @@ func (e *Evaluator) endTimer(timerKey []byte, retryIntervalMs uint64, isLasting 
 		// The rounding merges the timers of one key.
 		retryTimeMs := (now/retryIntervalMs + 1) * retryIntervalMs
 		if isLasting {
-			retryTimeMs = e.timers.scheduleRetry(retryTimeMs)
+			schedule := &e.timers.blockedRetries
+			if retryIntervalMs == lockedRetryIntervalMs {
+				schedule = &e.timers.stuckRetries
+			}
+			retryTimeMs = schedule.scheduleRetry(retryTimeMs)
 		}
 		e.logTimer(getTimerSlot(timerKey), retryTimeMs, timerKey[timerKeyOffset:], scratch)
 	}
 }
 
 // scheduleRetry returns the time of the first group from minTimeMs on that is not full.
-func (s *sweepState) scheduleRetry(minTimeMs uint64) uint64 {
+func (s *retrySchedule) scheduleRetry(minTimeMs uint64) uint64 {
 	if s.retryTimeMs < minTimeMs || s.retryTimeMs > minTimeMs+maxRetryDelayMs {
 		s.retryTimeMs, s.retryCount = minTimeMs, 0
 	} else if s.retryCount == maxExpiryCount {
