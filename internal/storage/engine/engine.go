@@ -238,11 +238,14 @@ func (e *Engine) openDatabase() error {
 	if err := e.discoverRuns(); err != nil {
 		return errors.Join(markCorruption(err), e.db.Close())
 	}
-	// The format file is last, so that it implies a complete database.
 	if isNew {
-		if err := disk.WriteFile(fs, formatPath, formatVersion, nil); err != nil {
-			return errors.Join(err, e.db.Close())
-		}
+		// The format file is last, so that it implies a complete database.
+		err = disk.WriteFile(fs, formatPath, formatVersion, nil)
+	} else {
+		err = e.replaceManifest()
+	}
+	if err != nil {
+		return errors.Join(err, e.db.Close())
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -99,6 +100,43 @@ func (e *Engine) recoverManifest() error {
 		return err
 	}
 	return disk.IgnoreFullDisk(disk.ReplaceFile(fs, path+disk.CopySuffix, data))
+}
+
+// replaceManifest removes the bounds of deleted tables, which may be erased keys, unless the disk is too full.
+// Pebble writes a new MANIFEST only with its first change after pebble.Open, and keeps the previous one for debugging.
+func (e *Engine) replaceManifest() error {
+	fs, directory := e.options.FS, e.options.Directory
+	path, err := findManifest(fs, directory)
+	if err != nil {
+		return err
+	}
+	// The MANIFEST may be gone after a compaction's change, which has then written the new one.
+	if info, err := fs.Stat(path); err == nil && e.checkFreeSpace(openManifestCount*uint64(info.Size())) == nil {
+		// The flush of Pebble's empty memtable is such a change.
+		if err := cmp.Or(e.db.Flush(), e.fs.getFailure()); err != nil {
+			return err
+		}
+	}
+	path, err = findManifest(fs, directory)
+	if err != nil {
+		return err
+	}
+	// A compaction may be moving the marker, and may create a later MANIFEST.
+	if err := disk.SyncDirectory(fs, directory); err != nil {
+		return err
+	}
+	currentName := fs.PathBase(path)
+	names, err := fs.List(directory)
+	for _, name := range names {
+		isEarlier := cmp.Or(cmp.Compare(len(name), len(currentName)), cmp.Compare(name, currentName)) < 0
+		if err == nil && isManifest(name) && isEarlier {
+			// Pebble removes the oldest ones concurrently.
+			if err = e.fs.Remove(fs.PathJoin(directory, name)); errors.Is(err, os.ErrNotExist) {
+				err = nil
+			}
+		}
+	}
+	return err
 }
 
 // removeObsoleteTables deletes obsolete tables and the output of an interrupted compaction, which may fill the disk.

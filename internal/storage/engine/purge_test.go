@@ -3,8 +3,10 @@ package engine
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -110,5 +112,37 @@ func TestPurge_WaitsOnlyForTheDetachedViewsOfItsShard(t *testing.T) {
 		require.Empty(t, otherResult, "the purge has ended while a view keeps the old tables")
 		require.NoError(t, view.Close())
 		require.NoError(t, <-otherResult)
+	})
+}
+
+func TestOpen_LeavesNoManifestWithAPurgedKey(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		device, span := simdisk.New(1), testSpans[0]
+		engine, _ := openTestEngine(t, device)
+		erasedKey := string(makeKey(span, 0)) + "erased"
+		countManifestsWithKey := func() (count int) {
+			names, err := device.Mount().List(testDirectory)
+			require.NoError(t, err)
+			for _, name := range names {
+				if isManifest(name) && strings.Contains(string(readStoredFile(t, device, testDirectory+"/"+name)), erasedKey) {
+					count++
+				}
+			}
+			return count
+		}
+		require.NoError(t, flushRecords(engine, span, map[string]string{erasedKey: string(makeRecord(1, 0, 40))}, shardModel{index: 1}))
+		require.NoError(t, flushRecords(engine, span, map[string]string{erasedKey: ""}, shardModel{index: 2}))
+		require.NoError(t, errors.Join(engine.Purge(t.Context(), span), engine.Close()))
+		require.NotZero(t, countManifestsWithKey())
+
+		for range 2 {
+			engine, log := openTestEngine(t, device)
+			synctest.Wait()
+			count := countManifestsWithKey()
+			require.NoError(t, engine.Close())
+			require.Zero(t, count)
+			_, failureCount := log.getCounts()
+			require.Zero(t, failureCount)
+		}
 	})
 }
