@@ -23,7 +23,7 @@ is running and all their wall clocks agree.`,
 	flags := addAdminFlags(command, changeTimeout)
 	var options cluster.AcceptOptions
 	command.Flags().BoolVar(&options.EndsEarlyTTLs, "end-early-ttls", false,
-		"step although release 992f56b7 may have started TTLs too early; wait for your longest TTL after the upgrade first")
+		"step although nodes with late wall clocks or of release 992f56b7 may have started TTLs too early; wait for your longest TTL first")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		tolerateOutputErrors(command)
 		admin, err := connectAdmin(command, flags)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+
+	"github.com/dorellpay/onelog/internal/wakeup"
 )
 
 const (
@@ -123,6 +125,9 @@ func (c *Cluster) GetSteadyOffset() (offset int64, isStarted bool) {
 // wrong minority cannot decide alone.
 func (c *Cluster) AllowWallClocks() { c.mayStartFromWallClocks.Store(true) }
 
+// AreWallClocksAllowed reports whether AllowWallClocks was called, and so whether the node may have served.
+func (c *Cluster) AreWallClocksAllowed() bool { return c.mayStartFromWallClocks.Load() }
+
 // AcceptWallClock steps the steady clock to wallOffset. The step lasts only if a
 // majority of the peers makes it too.
 func (c *Cluster) AcceptWallClock(wallOffset int64) {
@@ -146,6 +151,9 @@ func (c *Cluster) UpdateOffsets(samples Samples) {
 		}
 		steady = c.continueSteadyClock(steady, samples)
 	}
+	if state := &c.confirmation; state.assumesEarlyTTLs {
+		state.hasEarlyTTLs, state.assumesEarlyTTLs = true, false
+	}
 	if c.updateCount++; c.updateCount%slewUpdateCount == 0 && IsAgreement(steady, samples.Wall) {
 		steady += max(-1, min(samples.Wall-steady, 1))
 	}
@@ -165,7 +173,17 @@ func (c *Cluster) UpdateOffsets(samples Samples) {
 		c.readings.Store(nil)
 		return
 	}
-	c.readings.Store(c.buildReadings(median, steady, samples))
+	hadEarlyTTLs := c.confirmation.hasEarlyTTLs
+	readings := c.buildReadings(median, steady, samples)
+	if c.confirmation.hasEarlyTTLs != hadEarlyTTLs && c.stored.saveRequests != nil {
+		wakeup.Signal(c.stored.saveRequests)
+		if !hadEarlyTTLs && c.GetReadings() == nil {
+			// The first node to have this time starts no TTL before it has stored the flag.
+			c.stored.saved = nil
+			return
+		}
+	}
+	c.readings.Store(readings)
 }
 
 func (c *Cluster) buildReadings(median, steady int64, samples Samples) *Readings {
@@ -239,7 +257,7 @@ func (c *Cluster) selectStart(samples Samples) (offset int64, isDecided bool) {
 	default:
 		offset, isDecided = selectMedian(append(samples.PeerWall, samples.Wall), samples.NodeCount)
 		if c.stored.latest != nil {
-			offset = c.stored.latest.limitWallClock(offset)
+			offset = c.stored.latest.limitWallClock(offset, c.confirmation.hasEarlyTTLs)
 		}
 		return offset, isDecided
 	}

@@ -43,16 +43,16 @@ func (c *Cluster) RecordReport(nodeID uint32, report Report) {
 	}
 }
 
-// CheckEarlyTTLs fails if a node's step to its wall clock, which is leadMs ahead of cluster time, can end TTLs of the previous release early.
+// CheckEarlyTTLs fails if a node's step to its wall clock, which is leadMs ahead of cluster time, can end TTLs early.
 func CheckEarlyTTLs(nodeID uint32, hasEarlyTTLs bool, leadMs int64) error {
 	if !hasEarlyTTLs || leadMs <= MaxDeviationMs {
 		return nil
 	}
-	return fmt.Errorf("release 992f56b7 may have started TTLs %s before the wall clock of node %d, so they would end early: wait for your longest TTL after the upgrade, "+
-		"and run this release's command with --end-early-ttls", (time.Duration(leadMs) * time.Millisecond).Round(time.Second), nodeID)
+	return fmt.Errorf("nodes with late wall clocks or of release 992f56b7 may have started TTLs %s before the wall clock of node %d, so they would end early: "+
+		"wait for your longest TTL after the clocks' correction or the upgrade, and run this release's command with --end-early-ttls", (time.Duration(leadMs) * time.Millisecond).Round(time.Second), nodeID)
 }
 
-// HasEarlyTTLs reports whether the previous release may have started TTLs at a cluster time that AcceptWallClock may advance by a long outage.
+// HasEarlyTTLs reports whether TTLs may have started before the time to which AcceptWallClock steps.
 func (c *Cluster) HasEarlyTTLs() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -64,6 +64,21 @@ func (c *Cluster) RestoreEarlyTTLs(hasEarlyTTLs bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.confirmation.hasEarlyTTLs = hasEarlyTTLs
+}
+
+// AssumeEarlyTTLs replaces RestoreEarlyTTLs for a time that the previous release has stored. It takes effect when the steady
+// clock has started, so that a start of all nodes still believes the wall clocks.
+func (c *Cluster) AssumeEarlyTTLs() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.confirmation.assumesEarlyTTLs = true
+}
+
+// IsEarlyTTLsAssumed reports whether AssumeEarlyTTLs has yet to take effect.
+func (c *Cluster) IsEarlyTTLsAssumed() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.confirmation.assumesEarlyTTLs
 }
 
 // SetNodeIDs takes all nodes of the cluster, and forgets the wall clocks of others.
@@ -85,11 +100,16 @@ func (c *Cluster) SetNodeIDs(nodeIDs []uint32) {
 //     after a start that has not believed them, and its reports do not tell that state from a step of the wall clocks.
 //   - Otherwise it sets hasEarlyTTLs, which the nodes store and report to each other until a confirmation. So that outlasts the upgrade.
 //     A time that the previous release has stored sets it too, because that release stores no confirmation.
+//   - The running nodes may be a minority whose wall clocks are all late. So a node that serves without a confirmation sets
+//     hasEarlyTTLs if its TTLs start at cluster time, or once the wall clocks turn out to be later than their start.
 type confirmation struct {
 	// offset is the last cluster time, or nil before the first.
 	offset *int64
 	// At most one of these is set.
 	isConfirmed, hasEarlyTTLs bool
+	assumesEarlyTTLs          bool
+	// minTTLStart is the earliest start of a TTL since the node has served without a confirmation, or nil.
+	minTTLStart *int64
 	// reports has the last Report of each node, if that has cluster time.
 	reports   map[uint32]Report
 	nodeCount int
@@ -106,6 +126,7 @@ func (c *Cluster) confirmClusterTime(offset int64, samples Samples) (awaitedWall
 		state.isConfirmed = false
 	}
 	if state.offset = &offset; state.isConfirmed {
+		state.hasEarlyTTLs, state.minTTLStart = false, nil
 		return offset, true
 	}
 	walls := append(slices.Collect(maps.Values(c.reportedWalls)), samples.Wall)
@@ -122,10 +143,23 @@ func (c *Cluster) confirmClusterTime(offset int64, samples Samples) (awaitedWall
 		return agrees(report.Offset) && (report.IsConfirmed || report.IsConfirmedByPreviousRelease && isLeadBelievable)
 	}
 	if 2*agreeingCount > nodeCount || slices.ContainsFunc(slices.Collect(maps.Values(state.reports)), confirms) {
-		state.isConfirmed, state.hasEarlyTTLs = true, false
+		state.isConfirmed, state.hasEarlyTTLs, state.minTTLStart = true, false, nil
 		return offset, true
 	}
+	if c.AreWallClocksAllowed() {
+		state.recordTTLStart(offset, awaitedWall, max(samples.Wall, walls[max(len(walls)-1-nodeCount/2, 0)]))
+	}
 	return awaitedWall, false
+}
+
+// recordTTLStart takes an unconfirmed cluster time. reachedWall is the node's wall clock, or the time that most have reached if that is later.
+func (s *confirmation) recordTTLStart(offset, awaitedWall, reachedWall int64) {
+	if s.minTTLStart == nil || awaitedWall < *s.minTTLStart {
+		s.minTTLStart = &awaitedWall
+	}
+	if max(offset, reachedWall) > *s.minTTLStart+MaxDeviationMs || IsAgreement(awaitedWall, offset) {
+		s.hasEarlyTTLs = true
+	}
 }
 
 // MayFollowLongOutage reports whether a wall clock that is leadMs ahead of cluster time can result from a start that has continued from the StoredTime.

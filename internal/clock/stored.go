@@ -26,8 +26,9 @@ func (t StoredTime) isLaterThan(other StoredTime) bool {
 }
 
 // limitWallClock returns the time at which all nodes start, given the median of their wall clocks.
-func (t StoredTime) limitWallClock(wall int64) int64 {
-	if wall < t.Offset || wall > t.Offset+MaxBelievedOutage.Milliseconds() {
+// With hasEarlyTTLs, their lead may date from an earlier outage, and the step to it would end those TTLs.
+func (t StoredTime) limitWallClock(wall int64, hasEarlyTTLs bool) int64 {
+	if wall < t.Offset || wall > t.Offset+MaxBelievedOutage.Milliseconds() || hasEarlyTTLs && !IsAgreement(wall, t.Offset) {
 		return t.Offset
 	}
 	return wall

@@ -28,6 +28,7 @@ func TestStoredTime_BoundsAStartFromWallClocks(t *testing.T) {
 func TestStoredTime_IsSavedBeforeAStepTakesEffect(t *testing.T) {
 	c := NewCluster()
 	saveRequests := c.RequireSaves(&StoredTime{})
+	c.RecordReport(2, Report{})
 	startAllNodes(c, 0)
 	requireOffset(t, c, 0)
 	require.Empty(t, saveRequests)
@@ -165,4 +166,32 @@ func TestAwaitsAcceptance_CountsTheNodesThatHaveNotStarted(t *testing.T) {
 	c.SetNodeIDs([]uint32{1, 2, 3})
 	c.UpdateOffsets(samples)
 	require.False(t, c.GetReadings().AwaitsAcceptance)
+}
+
+func TestHasEarlyTTLs_IsSetByAMinorityThatServesWithLateWallClocks(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstWall, laterOwnWall, laterOtherWall int64
+		expectedFirst, expectedLater            bool
+	}{
+		"right clocks":                    {hourMs, hourMs, hourMs, false, false},
+		"stopped clocks":                  {0, 0, hourMs, true, true},
+		"reset clocks":                    {-hourMs, -hourMs, hourMs, true, true},
+		"late clocks, then the others":    {hourMs / 2, hourMs / 2, hourMs, false, true},
+		"late clocks, then a correction":  {hourMs / 2, hourMs, hourMs / 2, false, true},
+		"early clocks, then a correction": {2 * hourMs, hourMs, hourMs, false, false},
+	} {
+		c := NewCluster()
+		saveRequests := c.RequireSaves(&StoredTime{})
+		c.SetNodeIDs([]uint32{1, 2, 3, 4, 5, 6, 7})
+		startAllNodes(c, test.firstWall)
+		require.Equal(t, test.expectedFirst, c.HasEarlyTTLs(), name)
+		require.Equal(t, test.expectedFirst, c.GetReadings() == nil && len(saveRequests) == 1, "%s: the save precedes the first TTL", name)
+		c.ConfirmSave(StoredTime{})
+
+		for nodeID := range uint32(4) {
+			c.RecordReport(4+nodeID, Report{Wall: test.laterOtherWall})
+		}
+		c.UpdateOffsets(Samples{Wall: test.laterOwnWall, PeerSteady: []int64{0, 0}, NodeCount: 3, IsComplete: true})
+		require.Equal(t, test.expectedLater, c.HasEarlyTTLs(), name)
+	}
 }

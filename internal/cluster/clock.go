@@ -26,7 +26,7 @@ func (c *Client) AcceptWallClocks(ctx context.Context) (*Survey, error) {
 
 // AcceptOptions changes the checks of AcceptWallClocks.
 type AcceptOptions struct {
-	// EndsEarlyTTLs allows the step although an upgraded cluster may have records whose TTLs release 992f56b7 has started too early.
+	// EndsEarlyTTLs allows the step although nodes with late wall clocks or of release 992f56b7 may have started TTLs too early.
 	EndsEarlyTTLs bool
 }
 
@@ -102,13 +102,25 @@ func checkPreviousRelease(survey *Survey, nodes []*nodev1.NodeDescriptor) error 
 	return nil
 }
 
-// checkEarlyTTLs continues the refusal of checkPreviousRelease after the upgrade. No record tells when its TTL has started, so
-// only the operator knows when those of that release have ended.
+// checkEarlyTTLs fails if TTLs may have started before the time of the step. No record tells when its TTL has started, so
+// only the operator knows when those have ended.
 func checkEarlyTTLs(survey *Survey, nodes []*nodev1.NodeDescriptor) error {
+	isRunning, awaitsStep := map[uint32]bool{}, false
 	for _, node := range nodes {
 		status := survey.Statuses[node.Id]
 		if err := clock.CheckEarlyTTLs(node.Id, status.HasEarlyTtls, status.GetWallClockAheadMs()); err != nil {
 			return fmt.Errorf("nothing was changed: %w", err)
+		}
+		if status.AwaitsAcceptClock && status.GetWallClockAheadMs() > clock.MaxDeviationMs {
+			awaitsStep = true
+		}
+		isRunning[node.Id] = true
+	}
+	for shardID, placement := range survey.Topology.GetShards() {
+		absentIDs := slices.DeleteFunc(slices.Clone(placement.NodeIds), func(nodeID uint32) bool { return isRunning[nodeID] })
+		if awaitsStep && 2*len(absentIDs) > len(placement.NodeIds) {
+			return fmt.Errorf("nothing was changed: nodes %v of shard %d are not running, and may have started TTLs with late wall clocks: "+
+				"start them, or repeat the command with --end-early-ttls", absentIDs, shardID)
 		}
 	}
 	return nil

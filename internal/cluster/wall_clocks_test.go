@@ -51,3 +51,14 @@ func TestCheckEarlyTTLs_RefusesAStepAfterTheUpgrade(t *testing.T) {
 		require.Equal(t, test.isRefused, checkEarlyTTLs(survey, []*nodev1.NodeDescriptor{{Id: 1}}) != nil, name)
 	}
 }
+
+func TestCheckEarlyTTLs_RefusesWhileMostNodesOfAShardAreAbsent(t *testing.T) {
+	for _, awaitsAcceptClock := range []bool{false, true} {
+		survey := &Survey{}
+		survey.Topology = &nodev1.Topology{Shards: []*nodev1.Placement{{NodeIds: []uint32{1, 2, 3}}}}
+		status := &nodev1.NodeStatus{WallClockMs: 3_600_000, ClusterTimeMs: 1, AwaitsAcceptClock: awaitsAcceptClock}
+		survey.Statuses = map[uint32]*nodev1.NodeStatus{1: status, 2: status}
+		require.NoError(t, checkEarlyTTLs(survey, []*nodev1.NodeDescriptor{{Id: 1}, {Id: 2}}))
+		require.Equal(t, awaitsAcceptClock, checkEarlyTTLs(survey, []*nodev1.NodeDescriptor{{Id: 1}}) != nil)
+	}
+}

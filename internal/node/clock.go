@@ -174,8 +174,8 @@ func (w *worker) allowWallClocks() {
 		s.hasServed.Store(true)
 	}
 	// A peer that has just connected may have a later stored time.
-	if w.clockReadings == nil && s.hasServed.Load() && s.hasQueriedTopologies() {
-		s.transport.GetClusterClock().AllowWallClocks()
+	if clusterClock := s.transport.GetClusterClock(); !clusterClock.AreWallClocksAllowed() && s.hasServed.Load() && s.hasQueriedTopologies() {
+		clusterClock.AllowWallClocks()
 	}
 }
 

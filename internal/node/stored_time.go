@@ -43,7 +43,11 @@ func (s *store) loadStoredTime() (*clock.StoredTime, error) {
 	if payload.StoreID != s.identity.StoreId {
 		return nil, nil
 	}
-	s.transport.GetClusterClock().RestoreEarlyTTLs(payload.HasEarlyTTLs)
+	if len(encoded) < binary.Size(payload) {
+		s.transport.GetClusterClock().AssumeEarlyTTLs()
+	} else {
+		s.transport.GetClusterClock().RestoreEarlyTTLs(payload.HasEarlyTTLs)
+	}
 	return &clock.StoredTime{Generation: payload.Generation, Offset: payload.UnixMilli}, nil
 }
 
@@ -79,7 +83,8 @@ func (s *store) keepStoredTime() {
 			}
 			s.updateClockNodes()
 			stored, isKnown := clusterClock.GetStoredTime()
-			if !isKnown {
+			// The previous release's file stays until the start has decided its time.
+			if !isKnown || clusterClock.IsEarlyTTLsAssumed() {
 				continue
 			}
 			if err := s.saveStoredTime(stored); err != nil {

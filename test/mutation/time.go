@@ -102,6 +102,11 @@ var timeMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestStoredTime_ShortensNoTTLBesideLateWallClocks")},
 	},
 	{
+		name:         "late_minority_records_no_early_ttls",
+		replacements: []replacement{{"internal/clock/report.go", "s.hasEarlyTTLs = true", ""}},
+		tests:        []testName{nameSimulationTest("TestOutage_OfAnyNodesInAnyOrderEndsNoRecordEarly")},
+	},
+	{
 		name:         "confirmation_outlasts_a_step",
 		replacements: []replacement{{"internal/clock/report.go", "state.isConfirmed = false", ""}},
 		tests:        []testName{{"internal/clock", "TestAwaitsAcceptance_ReturnsAfterAStepUnlessThatIsAccepted"}},

@@ -142,10 +142,14 @@ func (s *simulation) acceptClocks(offset time.Duration) {
 
 func (s *simulation) acceptWallClocks() {
 	s.t.Helper()
-	require.NoError(s.t, s.runAsOperator(s.ctx, recoveryTimeout, func(ctx context.Context, admin *cluster.Client) error {
-		_, err := admin.AcceptWallClocks(ctx)
+	require.NoError(s.t, s.acceptWallClocksWith(cluster.AcceptOptions{}))
+}
+
+func (s *simulation) acceptWallClocksWith(options cluster.AcceptOptions) error {
+	return s.runAsOperator(s.ctx, recoveryTimeout, func(ctx context.Context, admin *cluster.Client) error {
+		_, err := admin.AcceptWallClocksWith(ctx, options)
 		return err
-	}))
+	})
 }
 
 func TestClockStep_ThatIsBelievedRepeatsNoPaymentAndBlocksNoSession(t *testing.T) {

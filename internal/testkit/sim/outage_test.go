@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -26,11 +27,15 @@ type outage struct {
 	survivors []int
 	// stoppedClocks boot with the time of their stop, and are corrected before accept-clock.
 	stoppedClocks []int
+	// The nodes of stoppedShard, unless that is 0, are the stoppedClocks and return first.
+	stoppedShard uint32
 	// order is that in which the nodes return. The first firstCount do so at once.
 	order      []int
 	firstCount int
 	// delay is added to the time between two returns.
 	delay time.Duration
+	// reboots cuts the power of all nodes after their clocks are corrected.
+	reboots bool
 }
 
 // drawOutage leaves most wall clocks right, and is shorter than the workload's leases.
@@ -40,11 +45,21 @@ func drawOutage(random *rand.Rand) outage {
 		replicaCount: pickOne(random, 3, 5),
 		duration:     pickOne(random, time.Minute, 14*time.Minute, 16*time.Minute, 8*time.Hour),
 		survivors:    shuffled[:survivorCount], stoppedClocks: shuffled[5-random.IntN(3):], order: random.Perm(5), firstCount: 1 + random.IntN(4),
+		reboots: random.IntN(2) == 0,
 	}
 }
 
 // runOutage writes records through each leader from the first majority on, and requires that accept-clock ends none.
+// It may refuse only if nodes with stopped clocks have run without any other.
 func (s *simulation) runOutage(o outage) {
+	if o.stoppedShard != 0 {
+		topology, err := s.nodes[0].getService().GetTopology(s.ctx, &nodev1.Empty{})
+		require.NoError(s.t, err)
+		for _, nodeID := range topology.Shards[o.stoppedShard].NodeIds {
+			o.stoppedClocks = append(o.stoppedClocks, int(nodeID-1))
+		}
+		o.order = slices.Concat(o.stoppedClocks, slices.DeleteFunc(slices.Clone(o.order), func(index int) bool { return slices.Contains(o.stoppedClocks, index) }))
+	}
 	s.logEvent("outage %+v", o)
 	var isolated []*simNode
 	for index, machine := range s.nodes {
@@ -66,6 +81,7 @@ func (s *simulation) runOutage(o outage) {
 	time.Sleep(2 * time.Second)
 
 	var keys [][]byte
+	mayRefuse := false
 	for position, index := range o.order {
 		isolated = slices.DeleteFunc(isolated, func(machine *simNode) bool { return machine == s.nodes[index] })
 		if s.healNetwork(); len(isolated) > 0 {
@@ -75,9 +91,8 @@ func (s *simulation) runOutage(o outage) {
 			continue
 		}
 		time.Sleep(8*time.Second + o.delay)
-		if !slices.ContainsFunc(o.order[:position+1], func(index int) bool { return !slices.Contains(o.stoppedClocks, index) }) {
-			continue // No running node knows the time.
-		}
+		hasRightClock := slices.ContainsFunc(o.order[:position+1], func(index int) bool { return !slices.Contains(o.stoppedClocks, index) })
+		mayRefuse = mayRefuse || !hasRightClock && position > 0
 		for _, shard := range s.listDataShards() {
 			put := newPut(s.getKey(shard, fmt.Sprint("token-", position)), "token")
 			put.Operations[0].TtlMs = uint64(tokenTTL.Milliseconds())
@@ -94,10 +109,21 @@ func (s *simulation) runOutage(o outage) {
 		s.moveLeadership(testedShard, machine)
 		keys = append(keys, s.putToken(tokenTTL))
 	}
-	s.acceptClocks(o.duration)
-	s.requireClusterTime(o.duration, false)
+	if setClocks(o.duration, s.nodes...); o.reboots {
+		s.rebootAll(o.duration)
+	}
+	err := s.acceptWallClocksWith(cluster.AcceptOptions{})
 	for _, key := range keys {
 		require.Equal(s.t, "token", s.readValue(key), "the record %s has ended early", key)
+	}
+	if err != nil && mayRefuse {
+		require.ErrorContains(s.t, err, "--end-early-ttls")
+		err = s.acceptWallClocksWith(cluster.AcceptOptions{EndsEarlyTTLs: true})
+	}
+	require.NoError(s.t, err)
+	s.requireClusterTime(o.duration, false)
+	for _, machine := range s.nodes {
+		require.False(s.t, machine.requireStatus().HasEarlyTtls, machine.host)
 	}
 }
 
@@ -109,6 +135,13 @@ func TestOutage_OfAnyNodesInAnyOrderEndsNoRecordEarly(t *testing.T) {
 	}
 	for number := range uint64(4) {
 		outages[fmt.Sprint("random_", number)] = drawOutage(rand.New(rand.NewPCG(max(*seedFlag, 1), number)))
+	}
+	for number := range uint64(2) {
+		random := rand.New(rand.NewPCG(max(*seedFlag, 1), number))
+		outages[fmt.Sprint("shard_clocks_stopped_", number)] = outage{
+			replicaCount: 3, duration: pickOne(random, 14*time.Minute, 8*time.Hour), stoppedShard: 1 + random.Uint32N(5),
+			order: random.Perm(7), firstCount: 1 + random.IntN(3), delay: 30 * time.Second, reboots: number == 1,
+		}
 	}
 	for name, o := range outages {
 		t.Run(name, func(t *testing.T) {

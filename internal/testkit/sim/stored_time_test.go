@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"context"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -175,27 +174,50 @@ func TestStoredTime_IsKeptOnFullDisksWithFewWrites(t *testing.T) {
 	})
 }
 
+func (s *simulation) stopWithPreviousStoredTime() {
+	const path, previousPayloadSize = dataDirectory + "/cluster-time", 24
+	s.crashNodes(simdisk.PowerLoss, s.nodes...)
+	for _, machine := range s.nodes {
+		fs := machine.getDisk().Mount()
+		payload, err := disk.ReadInPlace(fs, path)
+		require.NoError(s.t, err)
+		require.NoError(s.t, disk.WriteInPlace(fs, path, payload[:previousPayloadSize]))
+	}
+}
+
+func TestStoredTime_OfThePreviousReleaseBelievesAShortOutage(t *testing.T) {
+	runWithoutWorkload(t, func(s *simulation) {
+		s.stopWithPreviousStoredTime()
+		s.rebootAll(14 * time.Minute)
+		s.requireClusterTime(14*time.Minute, false)
+	})
+}
+
+// A stop right after a start must not leave the flag, which would keep the next start from believing the wall clocks.
+func TestHasEarlyTTLs_IsUnsetOnceAClusterWithRightClocksIsHealthy(t *testing.T) {
+	options := newOptions()
+	options.nodeCount, options.replicaCount = 7, 3
+	t.Parallel()
+	runBubble(t, options, func(s *simulation) {
+		s.startNodes()
+		require.NoError(s.t, s.initializeCluster())
+		s.waitUntilHealthy()
+		s.createWorkload()
+		for minuteCount := range time.Duration(3) {
+			s.rebootAll((minuteCount + 1) * time.Minute)
+			s.requireClusterTime((minuteCount+1)*time.Minute, false)
+		}
+	})
+}
+
 // Release 992f56b7 may have started TTLs at that time, and no upgraded node has seen whether it did.
 func TestStoredTime_OfThePreviousReleaseRefusesAStepForward(t *testing.T) {
 	runWithoutWorkload(t, func(s *simulation) {
-		const path, previousPayloadSize = dataDirectory + "/cluster-time", 24
 		key := s.putToken(10 * time.Minute)
-		s.crashNodes(simdisk.PowerLoss, s.nodes...)
-		for _, machine := range s.nodes {
-			fs := machine.getDisk().Mount()
-			payload, err := disk.ReadInPlace(fs, path)
-			require.NoError(s.t, err)
-			require.NoError(s.t, disk.WriteInPlace(fs, path, payload[:previousPayloadSize]))
-		}
-		acceptWallClocks := func(options cluster.AcceptOptions) error {
-			return s.runAsOperator(s.ctx, recoveryTimeout, func(ctx context.Context, admin *cluster.Client) error {
-				_, err := admin.AcceptWallClocksWith(ctx, options)
-				return err
-			})
-		}
+		s.stopWithPreviousStoredTime()
 		for range 2 {
 			s.rebootAll(time.Hour)
-			require.ErrorContains(s.t, acceptWallClocks(cluster.AcceptOptions{}), "--end-early-ttls")
+			require.ErrorContains(s.t, s.acceptWallClocksWith(cluster.AcceptOptions{}), "--end-early-ttls")
 			// The command of that release has no check of its own.
 			for _, machine := range s.nodes {
 				_, err := machine.getService().AcceptWallClock(s.ctx, &nodev1.AcceptWallClockRequest{})
@@ -204,7 +226,7 @@ func TestStoredTime_OfThePreviousReleaseRefusesAStepForward(t *testing.T) {
 			time.Sleep(10 * time.Second)
 			require.Equal(s.t, "token", s.readValue(key))
 		}
-		require.NoError(s.t, acceptWallClocks(cluster.AcceptOptions{EndsEarlyTTLs: true}))
+		require.NoError(s.t, s.acceptWallClocksWith(cluster.AcceptOptions{EndsEarlyTTLs: true}))
 		s.requireClusterTime(time.Hour, false)
 	})
 }

@@ -2761,7 +2761,7 @@ type NodeStatus struct {
 	AwaitsAcceptClock bool `protobuf:"varint,22,opt,name=awaits_accept_clock,json=awaitsAcceptClock,proto3" json:"awaits_accept_clock,omitempty"`
 	// The opposite, while the node has cluster time. An earlier release may have taken a confirmation of another time, and never sets this.
 	IsClusterTimeConfirmed bool `protobuf:"varint,23,opt,name=is_cluster_time_confirmed,json=isClusterTimeConfirmed,proto3" json:"is_cluster_time_confirmed,omitempty"`
-	// While cluster time has awaited accept-clock, a node of release 992f56b7 has started TTLs at it, and not at the wall clocks.
+	// While cluster time has awaited accept-clock, nodes with late wall clocks or of release 992f56b7 may have started TTLs before the real time.
 	HasEarlyTtls bool `protobuf:"varint,27,opt,name=has_early_ttls,json=hasEarlyTtls,proto3" json:"has_early_ttls,omitempty"`
 	// Absent without an open store.
 	Load *Load `protobuf:"bytes,18,opt,name=load,proto3" json:"load,omitempty"`
