@@ -173,9 +173,9 @@ func (c *Cluster) UpdateOffsets(samples Samples) {
 		c.readings.Store(nil)
 		return
 	}
-	hadEarlyTTLs := c.confirmation.hasEarlyTTLs
+	hadEarlyTTLs := c.confirmation.mayHaveEarlyTTLs()
 	readings := c.buildReadings(median, steady, samples)
-	if c.confirmation.hasEarlyTTLs != hadEarlyTTLs && c.stored.saveRequests != nil {
+	if c.confirmation.mayHaveEarlyTTLs() != hadEarlyTTLs && c.stored.saveRequests != nil {
 		wakeup.Signal(c.stored.saveRequests)
 		if !hadEarlyTTLs && c.GetReadings() == nil {
 			// The first node to have this time starts no TTL before it has stored the flag.

@@ -59,7 +59,18 @@ func (c *Cluster) HasEarlyTTLs() bool {
 	return c.confirmation.hasEarlyTTLs
 }
 
-// RestoreEarlyTTLs takes a saved result of HasEarlyTTLs, and must precede the first update.
+// MayHaveEarlyTTLs is the result to save. It is also set while most wall clocks may still turn out to be later than the start of a TTL.
+func (c *Cluster) MayHaveEarlyTTLs() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.confirmation.mayHaveEarlyTTLs()
+}
+
+func (s *confirmation) mayHaveEarlyTTLs() bool {
+	return s.hasEarlyTTLs || s.minTTLStart != nil && !s.isTTLStartVerified
+}
+
+// RestoreEarlyTTLs takes a saved result of MayHaveEarlyTTLs, and must precede the first update.
 func (c *Cluster) RestoreEarlyTTLs(hasEarlyTTLs bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -110,6 +121,8 @@ type confirmation struct {
 	assumesEarlyTTLs          bool
 	// minTTLStart is the earliest start of a TTL since the node has served without a confirmation, or nil.
 	minTTLStart *int64
+	// isTTLStartVerified is set if most wall clocks are known to be no later.
+	isTTLStartVerified bool
 	// reports has the last Report of each node, if that has cluster time.
 	reports   map[uint32]Report
 	nodeCount int
@@ -147,17 +160,20 @@ func (c *Cluster) confirmClusterTime(offset int64, samples Samples) (awaitedWall
 		return offset, true
 	}
 	if c.AreWallClocksAllowed() {
-		state.recordTTLStart(offset, awaitedWall, max(samples.Wall, walls[max(len(walls)-1-nodeCount/2, 0)]))
+		state.recordTTLStart(offset, awaitedWall, samples.Wall, walls, nodeCount)
 	}
 	return awaitedWall, false
 }
 
-// recordTTLStart takes an unconfirmed cluster time. reachedWall is the node's wall clock, or the time that most have reached if that is later.
-func (s *confirmation) recordTTLStart(offset, awaitedWall, reachedWall int64) {
+// recordTTLStart takes an unconfirmed cluster time, and the sorted known wall clocks of nodeCount nodes.
+func (s *confirmation) recordTTLStart(offset, awaitedWall, ownWall int64, walls []int64, nodeCount int) {
 	if s.minTTLStart == nil || awaitedWall < *s.minTTLStart {
 		s.minTTLStart = &awaitedWall
 	}
-	if max(offset, reachedWall) > *s.minTTLStart+MaxDeviationMs || IsAgreement(awaitedWall, offset) {
+	maxWall := *s.minTTLStart + MaxDeviationMs
+	coveredCount, _ := slices.BinarySearch(walls, maxWall+1)
+	s.isTTLStartVerified = 2*coveredCount > nodeCount
+	if awaitedWall <= offset+MaxDeviationMs || ownWall > maxWall || 2*(len(walls)-coveredCount) > nodeCount {
 		s.hasEarlyTTLs = true
 	}
 }

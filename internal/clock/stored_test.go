@@ -185,7 +185,8 @@ func TestHasEarlyTTLs_IsSetByAMinorityThatServesWithLateWallClocks(t *testing.T)
 		c.SetNodeIDs([]uint32{1, 2, 3, 4, 5, 6, 7})
 		startAllNodes(c, test.firstWall)
 		require.Equal(t, test.expectedFirst, c.HasEarlyTTLs(), name)
-		require.Equal(t, test.expectedFirst, c.GetReadings() == nil && len(saveRequests) == 1, "%s: the save precedes the first TTL", name)
+		require.True(t, c.MayHaveEarlyTTLs(), name)
+		require.True(t, c.GetReadings() == nil && len(saveRequests) == 1, "%s: the save precedes the first TTL", name)
 		c.ConfirmSave(StoredTime{})
 
 		for nodeID := range uint32(4) {
@@ -193,5 +194,6 @@ func TestHasEarlyTTLs_IsSetByAMinorityThatServesWithLateWallClocks(t *testing.T)
 		}
 		c.UpdateOffsets(Samples{Wall: test.laterOwnWall, PeerSteady: []int64{0, 0}, NodeCount: 3, IsComplete: true})
 		require.Equal(t, test.expectedLater, c.HasEarlyTTLs(), name)
+		require.Equal(t, test.expectedLater, c.MayHaveEarlyTTLs(), name)
 	}
 }

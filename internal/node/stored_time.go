@@ -54,7 +54,7 @@ func (s *store) loadStoredTime() (*clock.StoredTime, error) {
 func (s *store) saveStoredTime(stored clock.StoredTime) error {
 	encoded, err := binary.Append(nil, binary.LittleEndian, storedTimePayload{
 		StoreID: s.identity.StoreId, Generation: stored.Generation, UnixMilli: stored.Offset + s.transport.GetElapsedMilli(),
-		HasEarlyTTLs: s.transport.GetClusterClock().HasEarlyTTLs(),
+		HasEarlyTTLs: s.transport.GetClusterClock().MayHaveEarlyTTLs(),
 	})
 	if err != nil {
 		return err
