@@ -16,3 +16,6 @@ status: current
 **Cost.** Beside hosts that withhold much, a worse one must differ by more. Its latency still counts in full. This too was run only in the model.
 
 **Test.** `TestShares_IgnoreCPUTimeThatAllHostsWithhold` has no move in ten minutes at 15 to 50%, and the leaders still leave a host that then withholds 80%.
+
+**What remains.** That holds for the test's three seeds. [An independent check by a model](loosened-tests.md#the-edits-since-992f56b7) ran 24 others: none moved a leader at 15 or 30%, and one moved 35 or 36 at each of 40 and 50%.
+No further fix was attempted. `TestExpectedFailure_SharesIgnoreAnyNoiseOfCPUTimeThatAllHostsWithhold` shows it.

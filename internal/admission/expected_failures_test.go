@@ -45,3 +45,16 @@ func TestExpectedFailure_AMildOverloadGetsCreditsBeforeRequestsWaitForASecond(t 
 	m.runFor(15_000, 95)
 	require.Greater(t, slices.Max(m.runFor(8000, 125).latencies), time.Second, fixedMessage)
 }
+
+// The usual arrival rate lags a new load by seconds, so that load counts as a surge. No request should fail.
+func TestExpectedFailure_ASlowdownAtTheStartOfALoadCausesNoRefusal(t *testing.T) {
+	for name, phases := range map[string][]modelPhase{
+		"5% speed":       {{300, 70, 100, 2}, {2000, 70, 5, 2}, {1500, 70, 100, 2}},
+		"30% speed":      {{300, 70, 100, 2}, {2000, 70, 30, 2}, {1500, 70, 100, 2}},
+		"slower commits": append([]modelPhase{{1000, 25, 100, 2}}, slowerCommitPhases...),
+	} {
+		m := newNodeModel(60)
+		m.timeout = time.Minute
+		require.Positive(t, m.runPhases(phases...), "%s: %s", name, fixedMessage)
+	}
+}

@@ -330,6 +330,30 @@ func (m *nodeModel) runPhases(phases ...modelPhase) (errorCount int) {
 	return errorCount
 }
 
+var slowerCommitPhases = slices.Repeat([]modelPhase{
+	{150, 25, 100, 100}, {150, 25, 100, 200}, {150, 25, 100, 300}, {150, 25, 100, 400}, {150, 25, 100, 500}, {150, 25, 100, 600},
+	{150, 25, 100, 700}, {150, 25, 100, 800}, {150, 25, 100, 900}, {150, 25, 100, 300}, {150, 25, 100, 2},
+}, 5)
+
+func TestController_RefusesNothingAfterAStallAtTheStartOfALoad(t *testing.T) {
+	t.Parallel()
+	for _, stallMs := range []int{50, 100, 150, 200, 250, 300, 350, 400, 650, 900, 1150, 1400, 1650, 2000} {
+		for phaseMs := 0; phaseMs < 100; phaseMs += 15 {
+			m := newNodeModel(60)
+			m.timeout = time.Minute
+			errorCount := m.runPhases(modelPhase{300 + phaseMs, 70, 100, 2}, modelPhase{stallMs, 70, 0, 2}, modelPhase{1500, 70, 100, 2})
+			require.Zero(t, errorCount, "stall of %d ms in phase %d", stallMs, phaseMs)
+		}
+	}
+}
+
+func TestController_KeepsGoodputAfterTheBaseLatencyHasRisen(t *testing.T) {
+	m := newNodeModel(60)
+	m.timeout = time.Minute
+	m.runPhases(modelPhase{1000, 20, 100, 2}, modelPhase{40_000, 20, 100, 150}, modelPhase{4000, 300, 100, 150})
+	require.Greater(t, len(m.runFor(3000, 300).latencies), 3000*nodeCapacityPerMs*95/100)
+}
+
 func TestController_RefusesNothingInASlowdownThatCallersCanAwait(t *testing.T) {
 	t.Parallel()
 	for name, phases := range map[string][]modelPhase{
@@ -338,10 +362,8 @@ func TestController_RefusesNothingInASlowdownThatCallersCanAwait(t *testing.T) {
 		"30% speed":       {{5000, 70, 100, 2}, {2000, 70, 30, 2}, {1500, 70, 100, 2}},
 		"long stall":      {{5000, 20, 100, 2}, {20_000, 20, 0, 2}, {1000, 20, 5, 2}, {10_000, 20, 100, 2}},
 		"uneven arrivals": append([]modelPhase{{5000, 20, 100, 2}}, slices.Repeat([]modelPhase{{700, 25, 5, 2}, {100, 5, 5, 2}}, 20)...),
-		"slower commits": append([]modelPhase{{5000, 25, 100, 2}}, slices.Repeat([]modelPhase{
-			{150, 25, 100, 100}, {150, 25, 100, 200}, {150, 25, 100, 300}, {150, 25, 100, 400}, {150, 25, 100, 500}, {150, 25, 100, 600},
-			{150, 25, 100, 700}, {150, 25, 100, 800}, {150, 25, 100, 900}, {150, 25, 100, 300}, {150, 25, 100, 2},
-		}, 5)...),
+		"slower commits":  append([]modelPhase{{5000, 25, 100, 2}}, slowerCommitPhases...),
+		"steady backlog":  {{1, 50_000, 100, 2}, {10_000, 100, 100, 2}},
 	} {
 		m := newNodeModel(60)
 		m.timeout = time.Minute

@@ -19,7 +19,7 @@ func TestHotSlot_FollowsTheSlotWithMostWaitingWrites(t *testing.T) {
 		latency       time.Duration
 		isHotExpected bool
 	}{
-		{7, 5, usualLatency, false}, {7, 95, usualLatency, true}, {7, 70, usualLatency, true}, {0, 95, usualLatency, true},
+		{7, 10, usualLatency, false}, {7, 95, usualLatency, true}, {7, 50, usualLatency, true}, {0, 95, usualLatency, true},
 		{0, 0, usualLatency, false}, {9, 25, 10 * usualLatency, true},
 	} {
 		for range 200 * hotSampleCount {

@@ -1,7 +1,6 @@
 package planner
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -121,9 +120,8 @@ func TestPlanner_SpreadsOnlyTheCopysetOfASaturatedLeader(t *testing.T) {
 func TestPlanner_ConcentratesNoCopysetWhileAnotherIsSaturated(t *testing.T) {
 	m, planner := newLoadedModel(t, 10)
 	m.runUnderLoad(planner, time.Second, applyToAll(saturatingLoad))
-	saturatedIDs := m.plan.Topology.Shards[1].NodeIds
 	m.runUnderLoad(planner, time.Minute, func(nodeID uint32) modelLoad {
-		if slices.Contains(saturatedIDs, nodeID) {
+		if nodeID == m.shards[1].leaderID {
 			return saturatingLoad
 		}
 		return modelLoad{}

@@ -316,6 +316,20 @@ func TestShares_IgnoreCPUTimeThatAllHostsWithhold(t *testing.T) {
 	}
 }
 
+// No leader should move. About one seed in 20 has such noise within ten minutes. See docs/reference/known-issues.md.
+func TestExpectedFailure_SharesIgnoreAnyNoiseOfCPUTimeThatAllHostsWithhold(t *testing.T) {
+	runFleetModels(t, 5, func(t *testing.T, f *fleetModel) {
+		f.random = rand.New(rand.NewPCG(15, 10))
+		f.startModerateLoad()
+		f.offeredRate /= 2
+		for _, machine := range f.machines {
+			machine.stolenShare = 0.5
+		}
+		f.runFor(10 * time.Minute)
+		require.Positive(t, f.transferCount, "the issue is fixed: make this an ordinary test")
+	})
+}
+
 func TestShares_LeaveANodeWhoseRequestsWaitLonger(t *testing.T) {
 	runFleetModels(t, 5, func(t *testing.T, f *fleetModel) {
 		f.startModerateLoad()

@@ -92,3 +92,22 @@ func TestPlanner_AwaitsShardRatesOnlyInTheRoundInWhichANodeBecomesBusyWithCalls(
 	}
 	require.Equal(t, []bool{false, true, false, false, true}, awaited)
 }
+
+func TestPlanner_DividesTheShardsOfSlowNodesThatASaturatedLeaderKeeps(t *testing.T) {
+	m, planner := newLoadedModel(t, 5)
+	nodeIDs := slices.Clone(m.plan.Topology.Shards[1].NodeIds)
+	m.nodes[nodeIDs[3]].slowReason, m.nodes[nodeIDs[4]].slowReason = "test", "test"
+	m.runUnderLoad(planner, time.Second, applyToAll(modelLoad{}))
+	for range 20 {
+		for id := 1; id < len(m.shards); id++ {
+			m.nodes[m.shards[id].leaderID].replicas[uint32(id)].writeCount += 1000
+		}
+		m.runUnderLoad(planner, time.Second, func(nodeID uint32) modelLoad {
+			return modelLoad{worker: 0.9, requestRate: 15_000, isSaturated: nodeID == nodeIDs[0]}
+		})
+	}
+	require.Equal(t, 3, m.countLeaders())
+	for id := 1; id < len(m.shards); id++ {
+		require.LessOrEqual(t, m.countColocatedShards(id), len(m.shards)/3, "shard %d", id)
+	}
+}

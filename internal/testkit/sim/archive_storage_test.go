@@ -269,6 +269,7 @@ func TestArchive_HasARecentPointOnSlowStorage(t *testing.T) {
 			r.writeFor(300 * time.Millisecond)
 			require.LessOrEqual(s.t, time.Since(r.findNewestPoint().CutTime), maxPointAge)
 		}
+		r.requireNextPoint()
 		r.stop()
 		previousCount, manifestTimes := 0, map[time.Time]bool{}
 		s.visitPoints(r.directory, func(point *archive.Manifest, records map[string]string) {
