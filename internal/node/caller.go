@@ -64,7 +64,7 @@ func (n *Node) probeNode(ctx context.Context, nodeID uint32) error {
 		return nil
 	}
 	caller := rpc.ParseProcess(func(key string) []string { return metadata.ValueFromIncomingContext(ctx, key) })
-	if err := n.findCallerAt(ctx, descriptor.ClientAddress, caller); err != nil {
+	if err := n.findCallerAt(health.PadProbe(ctx), descriptor.ClientAddress, caller); err != nil {
 		return status.Error(health.ProbeFailureCode, status.Convert(err).Message())
 	}
 	return nil

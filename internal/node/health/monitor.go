@@ -79,6 +79,7 @@ type Monitor struct {
 func NewMonitor(config Config) *Monitor {
 	shared := &environment{Config: config}
 	m := &Monitor{store: shared, sampler: newSampler(shared), reachability: reachability{environment: shared}}
+	m.reachability.traffic = &m.sampler.traffic
 	m.faults.environment, m.faults.reachability = shared, &m.reachability
 	return m
 }

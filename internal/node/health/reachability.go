@@ -5,7 +5,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -26,15 +29,28 @@ const (
 	ProbeFailureCode = codes.Aborted
 	// isRepeatedProbeKey is the metadata of a request that follows a round in which no peer has reached the caller.
 	isRepeatedProbeKey = "onelog-repeated-probe"
+	// probeHedgeDelay is how long the first peer of a round is asked alone.
+	probeHedgeDelay = transport.ResponseTimeout / 4
+	// probePaddingKey is metadata that every release ignores. probePaddingSize exceeds a jumbo frame.
+	probePaddingKey, probePaddingSize = "onelog-probe-padding", 9216
 )
+
+// PadProbe makes the call of ctx fail on a path that loses large packets. HPACK does not compress the character.
+func PadProbe(ctx context.Context) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, probePaddingKey, strings.Repeat("~", probePaddingSize))
+}
 
 // reachability finds out whether clients can reach the node.
 //
 // Peer connections prove nothing about the client address, and a node may be unable to reach its own.
 // So it asks its peers to call it there. One success suffices, so that a peer's own fault changes nothing.
 // Peers that this node cannot call may have that fault themselves. They then repeat their requests, whose arrival is a success too.
+//
+// A drop of the request rate starts a round early. A congested node asks one peer at a time and pauses between
+// rounds, because its probes can time out without a fault. Any other asks them concurrently.
 type reachability struct {
 	*environment
+	traffic *trafficObserver
 	// addressProblem is nil unless no peer reaches the node's client address.
 	addressProblem atomic.Pointer[string]
 	// hasRepeatedProbe is set if a peer has repeated its probe at the client address since the last round.
@@ -51,7 +67,8 @@ func (r *reachability) watchClientAddress(ctx context.Context) {
 		r.addressProblem.Store(new(fmt.Sprintf(`the registered client address is %s, not %s: see "onelog node set-address"`, own.ClientAddress, r.ClientAddress)))
 		interval = transport.ResponseTimeout
 	}
-	for isRepeated := false; clock.Sleep(ctx, interval) == nil; {
+	for isRepeated := false; r.waitForRound(ctx, interval) == nil; {
+		startTime := time.Now()
 		hasEvidence, err := r.probeClientAddress(ctx, isRepeated)
 		isRepeated = err != nil || !hasEvidence
 		if unansweredCount++; err == nil || status.Code(err) == ProbeFailureCode {
@@ -75,7 +92,24 @@ func (r *reachability) watchClientAddress(ctx context.Context) {
 		if unansweredCount > 0 {
 			interval = transport.ResponseTimeout
 		}
+		// Peers that do not answer keep the pause, so that their own repeated probes arrive before the verdict.
+		if status.Code(err) == ProbeFailureCode && failedCount < failedRoundLimit && !r.traffic.isCongested.Load() {
+			interval = max(interval-time.Since(startTime), 0)
+		}
 	}
+}
+
+// waitForRound returns after interval, or after a drop of the request rate and at least transport.ResponseTimeout.
+func (r *reachability) waitForRound(ctx context.Context, interval time.Duration) error {
+	if err := clock.Sleep(ctx, min(interval, transport.ResponseTimeout)); err != nil || interval <= transport.ResponseTimeout {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+	case <-r.traffic.rateDrops:
+	case <-time.After(interval - transport.ResponseTimeout):
+	}
+	return ctx.Err()
 }
 
 // probeClientAddress asks connected peers until one has reached this process, and otherwise returns an error, if possible one that a peer has answered.
@@ -89,20 +123,43 @@ func (r *reachability) probeClientAddress(ctx context.Context, isRepeated bool) 
 		return r.FindOwnProcess(ctx, own.ClientAddress) == nil, nil
 	}
 	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	failedCount := 0
+	var probers []*nodev1.NodeDescriptor
 	for _, peer := range peers[:min(len(peers), maxProberCount)] {
-		if probeError := r.requestProbe(ctx, topology.FindNode(peer.GetNodeID()), isRepeated); probeError == nil {
-			return true, nil
-		} else if status.Code(err) != ProbeFailureCode {
-			err = probeError
-		}
-		failedCount++
+		probers = append(probers, topology.FindNode(peer.GetNodeID()))
 	}
+	err = r.requestProbes(ctx, probers, isRepeated)
 	// A single peer that does not answer may have the fault itself.
-	if failedCount == 1 && status.Code(err) != ProbeFailureCode {
+	if len(probers) == 1 && err != nil && status.Code(err) != ProbeFailureCode {
 		return false, nil
 	}
-	return failedCount > 0, err
+	return len(probers) > 0, err
+}
+
+// requestProbes returns nil at the first success, and without probers.
+func (r *reachability) requestProbes(ctx context.Context, probers []*nodev1.NodeDescriptor, isRepeated bool) (err error) {
+	var requests sync.WaitGroup
+	defer requests.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	results, isHedging := make(chan error, len(probers)), isRepeated
+	for startedCount, failedCount := 0, 0; failedCount < len(probers); {
+		for ; startedCount < len(probers) && (startedCount == failedCount || isHedging && !r.traffic.isCongested.Load()); startedCount++ {
+			prober := probers[startedCount]
+			requests.Go(func() { results <- r.requestProbe(ctx, prober, isRepeated) })
+		}
+		select {
+		case <-time.After(probeHedgeDelay):
+			isHedging = true
+		case probeError := <-results:
+			if probeError == nil {
+				return nil
+			}
+			if failedCount++; status.Code(err) != ProbeFailureCode {
+				err = probeError
+			}
+		}
+	}
+	return err
 }
 
 func (r *reachability) requestProbe(ctx context.Context, peer *nodev1.NodeDescriptor, isRepeated bool) error {
@@ -114,7 +171,7 @@ func (r *reachability) requestProbe(ctx context.Context, peer *nodev1.NodeDescri
 	ctx, cancel := context.WithTimeout(ctx, 2*transport.ResponseTimeout)
 	defer cancel()
 	if isRepeated {
-		ctx = metadata.AppendToOutgoingContext(ctx, isRepeatedProbeKey, "true")
+		ctx = metadata.AppendToOutgoingContext(PadProbe(ctx), isRepeatedProbeKey, "true")
 	}
 	_, err = nodev1.NewNodeClient(connection).GetStatus(ctx, &nodev1.GetStatusRequest{OmitReplicas: true, ProbedNodeId: r.NodeID})
 	return err

@@ -29,7 +29,8 @@ const (
 // node is saturated, which the controller acts on, and whether it is slow, which makes it unfit.
 type sampler struct {
 	*environment
-	pinger pinger
+	pinger  pinger
+	traffic trafficObserver
 	// latencies is indexed by latencyKind. The pinger has the round trips.
 	latencies                       [roundTripLatency]movingMean
 	saturationRate, utilizationBits atomic.Uint64
@@ -64,7 +65,10 @@ type sampledLoop struct {
 }
 
 func newSampler(shared *environment) *sampler {
-	return &sampler{environment: shared, pinger: pinger{environment: shared, startTime: time.Now(), peers: map[uint32]*pingedPeer{}}}
+	return &sampler{
+		environment: shared, pinger: pinger{environment: shared, startTime: time.Now(), peers: map[uint32]*pingedPeer{}},
+		traffic: trafficObserver{rateDrops: make(chan struct{}, 1)},
+	}
 }
 
 func (s *sampler) getLoad() *nodev1.Load {
@@ -115,6 +119,7 @@ func (s *sampler) run(ctx context.Context, clientLoops []*eventloop.Loop) {
 			s.OnSaturation()
 		}
 		report, peerReports := s.compareLatencies()
+		s.traffic.addSample(&s.sample, math.Float64frombits(s.utilizationBits.Load()), report.means[roundTripLatency])
 		if s.saturation.backlogTime > 0 || report.isSlow || s.sample.hasRequests() {
 			loadedUntil = time.Now().Add(reportLifetime)
 		}

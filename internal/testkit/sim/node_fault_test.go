@@ -67,6 +67,35 @@ func TestLeader_ThatTakesNoNewConnectionYieldsUntilItDoes(t *testing.T) {
 	})
 }
 
+func TestLeader_ThatReceivesNoRequestsYieldsWithinFiveSeconds(t *testing.T) {
+	for name, injectFault := range map[string]func(*simulation, *simNode){
+		"client port is closed": func(s *simulation, leader *simNode) { s.refuseNewConnections(leader) },
+		"large packets are lost": func(s *simulation, leader *simNode) {
+			s.fabric.SetHostFaults(leader.host, simnet.HostFaults{MaxInboundSize: 9000})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newOptions(), func(s *simulation, leader *simNode, followers []*simNode) {
+				s.stopWorkload()
+				for range 100 {
+					s.applyRequest(newPut(s.getKey(testedShard, "key"), "value"))
+					time.Sleep(20 * time.Millisecond)
+				}
+				injectFault(s, leader)
+				time.Sleep(5 * time.Second)
+				require.Contains(s.t, leader.requireStatus().Problem, "client address")
+				require.Empty(s.t, s.countLeaderships(leader))
+				for _, follower := range followers {
+					require.Empty(s.t, follower.requireStatus().Problem)
+				}
+				s.fabric.SetHostFaults(leader.host, simnet.HostFaults{})
+				s.fabric.ResolveName(getHosts(s.nodes...), leader.host, leader.host)
+				s.waitUntilHealthy()
+			})
+		})
+	}
+}
+
 func TestLeaders_StayWhenEveryNodeHasAFault(t *testing.T) {
 	runScenario(t, newOptions(), func(s *simulation, leader *simNode, _ []*simNode) {
 		stop := s.refuseNewConnections(s.nodes...)

@@ -71,7 +71,8 @@ func (p *pipe) sendSegment(data []byte, port string) {
 	if hostFaults.LossProbability > 0 && p.random.Float64() < hostFaults.LossProbability {
 		latency += RetransmissionTimeout
 	}
-	if port == hostFaults.LimitedPort && len(data) > hostFaults.MaxWriteSize {
+	maxInboundSize := f.hostFaults[p.receiver.host].MaxInboundSize
+	if port == hostFaults.LimitedPort && len(data) > hostFaults.MaxWriteSize || maxInboundSize > 0 && len(data) > maxInboundSize {
 		latency += time.Hour
 	}
 	if arrivalTime := time.Now().Add(latency); arrivalTime.After(p.lastArrivalTime) {

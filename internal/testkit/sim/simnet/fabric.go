@@ -43,6 +43,8 @@ type HostFaults struct {
 	// A Write of more than MaxWriteSize bytes on a connection to LimitedPort stalls it for an hour, like a wrong MTU.
 	MaxWriteSize int
 	LimitedPort  string
+	// MaxInboundSize, unless it is 0, does the same to the Writes of other hosts to this one, on any port.
+	MaxInboundSize int
 	// BytesPerSecond limits each connection, unless it is 0.
 	BytesPerSecond int
 }
