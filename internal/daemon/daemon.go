@@ -102,7 +102,8 @@ func Run(ctx context.Context, config Config) error {
 	api = server.New(server.Config{
 		Node: routingNode{local}, Dialer: config.newDialer(local.GetForwardingNetwork()), Logger: config.Node.Logger, Registry: config.Registry,
 		GetNodeID: local.GetNodeID, SetProcessHeader: local.SetProcessHeader, CheckCaller: local.CheckCaller, DescribeEmptyNode: local.DescribeEmptyNode,
-		Leaders: local.GetLeaders(), MemoryBudget: config.Node.MemoryBudget, MaxConnectionCount: config.getMaxConnectionCount(),
+		OnFullPort: local.RecordFullPort,
+		Leaders:    local.GetLeaders(), MemoryBudget: config.Node.MemoryBudget, MaxConnectionCount: config.getMaxConnectionCount(),
 		AccessLog: config.accessLog, AcceptMesh: local.AcceptMesh,
 	})
 	defer api.Close()

@@ -21,6 +21,13 @@ func (n *Node) GetUtilization() float64 {
 	return 0
 }
 
+// RecordFullPort notes that a client's connection waits for admission.
+func (n *Node) RecordFullPort() {
+	if s := n.phase.Load().store; s != nil {
+		s.health.RecordFullPort()
+	}
+}
+
 // getLoad waits for no worker's loop.
 func (s *store) getLoad() *nodev1.Load {
 	load := s.health.GetLoad()

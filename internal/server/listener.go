@@ -177,6 +177,9 @@ func (l *listener) waitForAdmission(c *connection, isNew bool) bool {
 	l.waitingCount.Add(1)
 	defer l.waitingCount.Add(-1)
 	for ; !isAdmitted; isAdmitted, idle = l.admitConnection(c) {
+		if onFullPort := l.server.config.OnFullPort; onFullPort != nil {
+			onFullPort()
+		}
 		isPending := false
 		if idle == nil && isNew {
 			isPending, idle = l.addPending(c)

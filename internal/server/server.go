@@ -55,6 +55,8 @@ type Config struct {
 	AccessLog *security.AccessLog
 	// CheckCaller, if set, precedes each stream of requests, and each administrative call but GetTopology.
 	CheckCaller func(ctx context.Context, caller rpc.Process) error
+	// OnFullPort, if set, runs repeatedly while a connection waits for admission. It must not block.
+	OnFullPort func()
 	// AcceptMesh, if set, takes the connections on which other nodes send batches of calls.
 	AcceptMesh func(net.Conn) error
 	// DescribeEmptyNode, if set, returns the status detail with which a node without a store refuses GetRouting, and otherwise nil.

@@ -42,6 +42,16 @@ var identityMutations = []mutation{
 		tests:        []testName{nameSimulationTest("TestNode_ThatCannotForwardIsUnreadyAlthoughAPeerReachesIt")},
 	},
 	{
+		name:         "probe_has_only_small_packets",
+		replacements: []replacement{{"internal/node/caller.go", "health.PadProbe(ctx)", "ctx"}},
+		tests:        []testName{nameSimulationTest("TestLeader_ThatReceivesNoRequestsYieldsWithinFiveSeconds")},
+	},
+	{
+		name:         "rate_drop_starts_no_probe",
+		replacements: []replacement{{"internal/node/health/traffic.go", "o.recentRate < o.usualRate/2", "o.recentRate < 0"}},
+		tests:        []testName{{"internal/node/health", "TestTrafficObserver_SignalsOnlyADropOfAnActiveRate"}},
+	},
+	{
 		name:         "snapshot_overwrites_diverged_replica",
 		replacements: []replacement{{"internal/node/replace.go", "hosted.DetectSnapshotDivergence(state)", "false"}},
 		tests:        []testName{nameSimulationTest("TestDivergence_IsNotOverwrittenByASnapshot")},

@@ -98,6 +98,9 @@ func (m *Monitor) WatchClientAddress(ctx context.Context) { m.reachability.watch
 // ObserveSync takes the duration of a finished sync of the log.
 func (m *Monitor) ObserveSync(duration time.Duration) { m.sampler.observeSync(duration) }
 
+// RecordFullPort notes that a connection waits for admission, as that of a probe then may.
+func (m *Monitor) RecordFullPort() { m.sampler.traffic.hasFullPort.Store(true) }
+
 // HandlePing takes a frame with a ping or a pong.
 func (m *Monitor) HandlePing(source *transport.Peer, messages []byte) {
 	m.sampler.pinger.handleFrame(source, messages)

@@ -20,8 +20,10 @@ const (
 type trafficObserver struct {
 	// rateDrops is signaled when the request rate has halved, as it does when clients lose the node.
 	rateDrops chan struct{}
-	// isCongested is set until transport.ResponseTimeout after the node's CPU or link has had a backlog.
+	// isCongested is set until transport.ResponseTimeout after the node's CPU, link or client port has had a backlog.
 	isCongested atomic.Bool
+	// hasFullPort is set if a connection has waited for admission since the last sample.
+	hasFullPort atomic.Bool
 
 	// The remaining fields belong to the sampler's goroutine.
 	recentRate, usualRate float64
@@ -31,7 +33,7 @@ type trafficObserver struct {
 // addSample takes the utilization of the busiest resource, and the round trip time to the peers.
 func (o *trafficObserver) addSample(sample *loadSample, utilization float64, roundTrip time.Duration) {
 	o.congestionTimeLeft = max(o.congestionTimeLeft-sample.duration, 0)
-	if utilization > backlogUtilization || sample.hasBacklog() || max(sample.schedulingDelay, roundTrip) > congestionDelay {
+	if o.hasFullPort.Swap(false) || utilization > backlogUtilization || sample.hasBacklog() || max(sample.schedulingDelay, roundTrip) > congestionDelay {
 		o.congestionTimeLeft = transport.ResponseTimeout
 	}
 	o.isCongested.Store(o.congestionTimeLeft > 0)

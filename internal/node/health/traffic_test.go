@@ -26,10 +26,12 @@ func TestTrafficObserver_ReportsCongestionUntilASecondAfterIt(t *testing.T) {
 	for name, test := range map[string]struct {
 		utilization                float64
 		schedulingDelay, roundTrip time.Duration
+		hasFullPort                bool
 	}{
-		"busy loop": {utilization: 1}, "starved process": {schedulingDelay: time.Second}, "full link": {roundTrip: time.Second},
+		"busy loop": {utilization: 1}, "starved process": {schedulingDelay: time.Second}, "full link": {roundTrip: time.Second}, "full port": {hasFullPort: true},
 	} {
 		var observer trafficObserver
+		observer.hasFullPort.Store(test.hasFullPort)
 		observer.addSample(&loadSample{duration: sampleInterval, schedulingDelay: test.schedulingDelay}, test.utilization, test.roundTrip)
 		for range 2 {
 			require.True(t, observer.isCongested.Load(), name)
