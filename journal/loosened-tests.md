@@ -34,6 +34,7 @@ changed a line of a newer test. It did not read the new tests, or run the newer 
 | The planner's test of slow nodes beside a saturated leader was deleted | **Restored** |
 | A whole copyset was saturated instead of one node | **Restored,** for the node that leads one shard. A fixed node now loses its shards, and with them the model's only load |
 | The archive on slow storage no longer had to contain the last write | **Restored** |
+| The consensus simulator ran only at format 6, although a rolling upgrade runs at format 5 | **Restored.** Each seed runs at both |
 | The planner's model has other follower costs | The old ones pass too. Other seeds found [a remaining limit](noise-of-withheld-cpu-time.md), with an expected failure |
 | Three loads that the planner had to concentrate are lower or stay spread, and the tolerance of a division is lower | Justified: it [concentrates only what it predicts to fit](leaders-by-capacity.md). Staying spread refuses nothing |
 | Shared compaction debt may move 19 leaders instead of none, under a shorter load | The test was wrong, since a node whose peers have caught up must hand over. One of 12 seeds moved 8, and the others none. The old load moved none in six runs |
@@ -42,7 +43,7 @@ changed a line of a newer test. It did not read the new tests, or run the newer 
 | A purge may end 2 s after a stalled flush instead of waiting, and frees the segment of a damaged entry | Justified: it moves those entries aside |
 | The test of the headline cuts one more node's links | Justified: another leader now takes over from the old fault, which has its own simulation |
 | The simulation resumes shards, and its feed accepts a changed history, after `trust-disks`. Imported holds need `resume` | Justified by those contracts |
-| Five tests of absences run at format 5, and the consensus simulator only at format 6 | Justified: format 6 polls before the commit, with nine new tests. Random faults no longer cover consensus at format 5 |
+| Five tests of absences run only at format 5 | Justified: format 6 polls before the commit, with nine new tests |
 | A recovered shard is read through five nodes instead of three | The test was wrong, since any of them can lead |
 | A node may map 640 MiB instead of 512 | The test was wrong. It now bounds the resident peak at 512 MiB, which is the promise |
 | The test of an unreachable consumer opens its feed again if that ends for another reason | An added retry, accepted: it passes only once the node has counted the stalled connection |

@@ -118,7 +118,11 @@ func (r *simReplica) advanceActivation() bool {
 		return false
 	}
 	if r.node.simulator.isHealed && r.isDocumentedWait() {
-		g.TrustDisk(time.Unix(1, 0))
+		var epochTime time.Time
+		if r.GetFormatVersion() >= format.EpochVersion {
+			epochTime = time.Unix(1, 0)
+		}
+		g.TrustDisk(epochTime)
 	}
 	wasInactive := !g.IsActive()
 	if wasInactive && g.CanActivate() {
@@ -233,7 +237,7 @@ func (w *simWorker) receiveSnapshot(model *shardModel, snapshot *nodev1.AppliedS
 
 func (r *simReplica) GetLink(nodeID uint32) Link { return r.worker.links[nodeID] }
 func (r *simReplica) GetRandom() uint64          { return r.node.simulator.random.Uint64() }
-func (r *simReplica) GetFormatVersion() uint32   { return format.CurrentVersion }
+func (r *simReplica) GetFormatVersion() uint32   { return r.node.simulator.formatVersion }
 func (r *simReplica) IsLightlyLoaded() bool      { return r.node.simulator.now/time.Second%4 == 3 }
 
 func (r *simReplica) IsUnfit() bool                     { return r.node.simulator.now < r.node.unfitUntil }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/storage/logstore"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -57,6 +58,8 @@ func (h *eventHeap) Pop() any {
 // simulator runs a cluster on one goroutine, in simulated time. Its seed determines the
 // cluster's shape, the workload, the faults and the order of all events.
 type simulator struct {
+	formatVersion uint32
+
 	random     *rand.Rand
 	now        time.Duration
 	events     eventHeap
@@ -82,8 +85,8 @@ type simulator struct {
 	isHealed                                 bool
 }
 
-func newSimulator(seed uint64) *simulator {
-	s := &simulator{random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, counts: map[string]int{}, nodes: []*simNode{nil}}
+func newSimulator(seed uint64, formatVersion uint32) *simulator {
+	s := &simulator{formatVersion: formatVersion, random: rand.New(rand.NewPCG(seed, 0)), now: time.Second, counts: map[string]int{}, nodes: []*simNode{nil}}
 	shardCount, nodeCount, isMixed := 1+s.random.IntN(5), 4+s.random.IntN(maxSimNodeCount-3), s.drawChance(0.5)
 	for nodeID := range uint32(nodeCount) {
 		n := &simNode{simulator: s, id: nodeID + 1, logs: make([]*storedLog, shardCount), erasedIDs: make([]uint64, shardCount)}
@@ -399,8 +402,8 @@ func (s *simulator) describeShard(model *shardModel) string {
 	return strings.Join(lines, "\n")
 }
 
-func runSimulation(t *testing.T, seed uint64) *simulator {
-	s := newSimulator(seed)
+func runSimulation(t *testing.T, seed uint64, formatVersion uint32) *simulator {
+	s := newSimulator(seed, formatVersion)
 	defer func() {
 		if failure := recover(); failure != nil {
 			t.Fatalf("%v\nat %v; replay with -consensus.seed %d -consensus.seeds 1\n%s", failure, s.now, seed, debug.Stack())
@@ -414,10 +417,12 @@ func runSimulation(t *testing.T, seed uint64) *simulator {
 func TestSimulator_KeepsSafetyUnderFaultsAndProgressesAfterHealing(t *testing.T) {
 	for offset := range *seedCount {
 		seed := *firstSeed + offset
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			runSimulation(t, seed)
-		})
+		for _, formatVersion := range []uint32{format.PreviousVersion, format.CurrentVersion} {
+			t.Run(fmt.Sprintf("%d_format_%d", seed, formatVersion), func(t *testing.T) {
+				t.Parallel()
+				runSimulation(t, seed, formatVersion)
+			})
+		}
 	}
 }
 
@@ -425,7 +430,7 @@ func TestSimulator_ReplaysASeedExactlyAndReachesEverySituation(t *testing.T) {
 	counts, traces := map[string]int{}, map[uint32]bool{}
 	const replayCount = 20
 	for seed := range uint64(replayCount) {
-		first, second := runSimulation(t, seed), runSimulation(t, seed)
+		first, second := runSimulation(t, seed, format.CurrentVersion), runSimulation(t, seed, format.CurrentVersion)
 		require.Equal(t, first.trace, second.trace, "seed %d", seed)
 		require.Equal(t, first.eventCount, second.eventCount, "seed %d", seed)
 		traces[first.trace] = true
