@@ -31,6 +31,7 @@ so the existing comparisons and the erasure need no second order.
 
 **What remains.** A returning majority [serves until the controller has seen both sides](trusted-stores-that-were-replaced.md#no-node-can-stop-a-returning-majority-in-time). The metadata group still follows the clocks, because it
 has to store the choice. It has no records, and its plan continues from the newest topology. Two commands that choose the same second and elect in the same term give their histories one number, which hides the conflict.
+Each has an expected failure. [Copies from before a recovery](trusted-copies-from-before-a-recovery.md) are a further case.
 
 **Tests.** `TestTrustDisks_StopsAShardWithIncomparableHistoriesUntilOneIsKept` replaces the expected failure and `TestTrustDisks_OutranksAnEarlierTrustWhoseShardHadMovedAway`, with both offsets of the clocks.
 `TestTrustDisks_KeepsTheHistoryOfTheEarlierTrustOnRequest`, `TestTrustDisks_KeepsReplacedStoresWhoseClocksWereBehind` and `TestTrustDisks_ContinuesAnEarlierTrustWithoutAConflict` are new.

@@ -19,6 +19,9 @@ func (s *Survey) ListConflictingReplicas() []ShardProblem {
 		if conflict.GetKeptHistoryNumber() != 0 || !slices.Contains(conflict.GetHistoryNumbers(), historyNumber) {
 			return ""
 		}
+		if len(replica.Membership.EarlierHistoryNumbers) == 0 {
+			return fmt.Sprintf("history %d, which recover began", historyNumber)
+		}
 		return fmt.Sprintf("history %d, which trust-disks began at %s by a node's wall clock", historyNumber, formatTime(format.GetEpochTime(historyNumber).UnixMilli()))
 	})
 }
@@ -58,6 +61,9 @@ func (s *adminService) KeepHistory(ctx context.Context, request *adminv1.KeepHis
 			return nil
 		case conflict.KeptHistoryNumber != 0:
 			return fmt.Errorf("shard %d has already kept history %d", request.ShardId, conflict.KeptHistoryNumber)
+		case precedesRecovery(&survey.Shards[request.ShardId], request.HistoryNumber):
+			return fmt.Errorf("history %d of shard %d comes from disks that precede a recovery, so it cannot be kept: "+
+				"copy the data directories of its nodes if you need its writes, and keep the other history", request.HistoryNumber, request.ShardId)
 		case !hasRunningMajority(&survey.Shards[request.ShardId], request.HistoryNumber):
 			return fmt.Errorf("history %d of shard %d has no running majority of its voters: start their nodes with their data", request.HistoryNumber, request.ShardId)
 		}
@@ -67,14 +73,24 @@ func (s *adminService) KeepHistory(ctx context.Context, request *adminv1.KeepHis
 	})
 }
 
-func hasRunningMajority(report *planner.ShardReport, historyNumber uint64) bool {
-	var latest *nodev1.Membership
+// findLatestMembership returns nil if no running replica has historyNumber.
+func findLatestMembership(report *planner.ShardReport, historyNumber uint64) (latest *nodev1.Membership) {
 	for _, replica := range report.Replicas {
 		if membership := replica.Status.Membership; membership.GetHistoryNumber() == historyNumber && membership.IsLaterThan(latest) {
 			latest = membership
 		}
 	}
-	return planner.HasMajority(latest, func(voter *nodev1.Member) bool {
+	return latest
+}
+
+// precedesRecovery reports whether no epoch can raise the history above the shard's latest one.
+func precedesRecovery(report *planner.ShardReport, historyNumber uint64) bool {
+	latest := findLatestMembership(report, historyNumber)
+	return latest != nil && planner.IsSuperseded(latest.Version, report.Membership.GetVersion())
+}
+
+func hasRunningMajority(report *planner.ShardReport, historyNumber uint64) bool {
+	return planner.HasMajority(findLatestMembership(report, historyNumber), func(voter *nodev1.Member) bool {
 		return report.FindReplica(voter).GetMembership().GetHistoryNumber() == historyNumber
 	})
 }

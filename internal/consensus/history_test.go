@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/dorellpay/onelog/internal/format"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
@@ -50,4 +51,15 @@ func TestRenumberHistory_OrdersEpochsAndRecoveriesByTime(t *testing.T) {
 		require.Less(t, trusted.NextReplicaId, getRecoveryVersion(now.Add(3*time.Minute)))
 		require.True(t, renumberHistory(trusted, format.ChooseNextEpoch(0, time.Time{})).IsLaterThan(trusted), "a clock that is behind")
 	}
+}
+
+// The required behavior is that the two histories are incomparable.
+func TestExpectedFailure_TrustsInOneSecondAndTermBeginDifferentHistories(t *testing.T) {
+	beginHistory := func(lastIndex uint64) *nodev1.Membership {
+		position := &nodev1.AppliedState{Index: lastIndex, Term: 2, Membership: &nodev1.Membership{Version: 1, NextReplicaId: 6}}
+		term := format.ChooseNextEpoch(position.Term, time.Unix(1_800_000_000, 0)) + 1
+		require.NoError(t, AdvancePosition(position, &raftpb.Entry{Index: new(lastIndex + 1), Term: &term}))
+		return position.Membership
+	}
+	require.False(t, beginHistory(10).IsIncomparableWith(beginHistory(20)))
 }

@@ -21,6 +21,37 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
+func (c releasedCluster) hasMetadataEpoch(processID uint32) bool {
+	status, err := c.GetNodeStatus(c.t.Context(), processID)
+	return err == nil && slices.ContainsFunc(status.Replicas, func(replica *nodev1.ReplicaStatus) bool {
+		return replica.ShardId == keyspace.MetadataShard && format.GetEpoch(replica.Term) > 0
+	})
+}
+
+func (c releasedCluster) waitForWaitingReplicas(replicaCount int) {
+	devtest.WaitUntil(c.t, "the replicas wait", func() bool {
+		var status cluster.Status
+		output, _, _ := c.RunCommand("status", "--json")
+		return json.Unmarshal([]byte(output), &status) == nil && len(status.WaitingReplicas) == replicaCount
+	})
+}
+
+// rollBackNodes copies the data directories of processIDs, runs all nodes during beforeLoss, stops them, and restores the copies.
+func (c releasedCluster) rollBackNodes(binary string, processIDs []uint32, beforeLoss func()) {
+	copies := c.t.TempDir()
+	c.stopNodes(c.processIDs...)
+	for _, processID := range processIDs {
+		require.NoError(c.t, os.CopyFS(filepath.Join(copies, fmt.Sprint(processID)), os.DirFS(c.GetDataDirectory(processID))))
+	}
+	c.startNodes(binary, c.processIDs...)
+	beforeLoss()
+	c.stopNodes(c.processIDs...)
+	for _, processID := range processIDs {
+		require.NoError(c.t, os.RemoveAll(c.GetDataDirectory(processID)))
+		require.NoError(c.t, os.Rename(filepath.Join(copies, fmt.Sprint(processID)), c.GetDataDirectory(processID)))
+	}
+}
+
 // Two nodes start from copies that the previous release has written, which lack a write and the capture of a hold. The third is missing.
 func TestExternalTrustDisks_BeginsAHistoryOnDisksOfThePreviousRelease(t *testing.T) {
 	t.Parallel()
@@ -40,51 +71,32 @@ func TestExternalTrustDisks_BeginsAHistoryOnDisksOfThePreviousRelease(t *testing
 	}
 	c.RequireSuccess("verify")
 	putHold("captured")
-	c.stopNodes(c.processIDs...)
-	copies := t.TempDir()
-	getCopyPath := func(processID uint32) string {
-		return filepath.Join(copies, filepath.Base(c.GetDataDirectory(processID)))
-	}
-	for _, processID := range trusted {
-		require.NoError(t, os.CopyFS(getCopyPath(processID), os.DirFS(c.GetDataDirectory(processID))))
-	}
-	c.startNodes(released, c.processIDs...)
-	lostVersion := putValue()
-	c.RequireSuccess("delete", "{account}/captured")
-	c.stopNodes(c.processIDs...)
-	for _, processID := range trusted {
-		require.NoError(t, os.RemoveAll(c.GetDataDirectory(processID)))
-		require.NoError(t, os.Rename(getCopyPath(processID), c.GetDataDirectory(processID)))
-	}
+	var lostVersion uint64
+	c.rollBackNodes(released, trusted, func() {
+		lostVersion = putValue()
+		c.RequireSuccess("delete", "{account}/captured")
+	})
 	readStatus := func() (status cluster.Status) {
 		output, _, _ := c.RunCommand("status", "--json")
 		_ = json.Unmarshal([]byte(output), &status) // A failed command has an empty status.
 		return status
 	}
-	waitForReplicas := func() {
-		devtest.WaitUntil(t, "all replicas wait", func() bool { return len(readStatus().WaitingReplicas) == 14 })
-	}
 
 	c.startNodes(released, trusted[1])
 	c.startNodes(current, trusted[0])
 	c.CommandBinary = current
-	waitForReplicas()
+	c.waitForWaitingReplicas(14)
 	c.RequireFailure("nodes [2] run an earlier release", "trust-disks", "--accept-data-loss")
 	c.stopNodes(trusted[1])
 	c.startNodes(current, trusted[1])
-	waitForReplicas()
+	c.waitForWaitingReplicas(14)
 	c.CommandBinary = released
 	c.RequireFailure("has no new history", "trust-disks", "--accept-data-loss")
 	c.CommandBinary = current
 	c.RequireSuccess("trust-disks", "--accept-data-loss")
 	require.EqualValues(t, format.EpochVersion, readStatus().FormatVersion)
 	// Without an epoch, the revocations of a returning node would stop the metadata group.
-	devtest.WaitUntil(t, "an epoch of the metadata group", func() bool {
-		status, err := c.GetNodeStatus(t.Context(), trusted[0])
-		return err == nil && slices.ContainsFunc(status.Replicas, func(replica *nodev1.ReplicaStatus) bool {
-			return replica.ShardId == keyspace.MetadataShard && format.GetEpoch(replica.Term) > 0
-		})
-	})
+	devtest.WaitUntil(t, "an epoch of the metadata group", func() bool { return c.hasMetadataEpoch(trusted[0]) })
 	require.Greater(t, putValue(), lostVersion)
 	// The shard expires its holds in the order of their deadlines.
 	putHold("later")
@@ -100,36 +112,41 @@ func TestExternalTrustDisks_BeginsAHistoryOnDisksOfThePreviousRelease(t *testing
 	devtest.WaitUntil(t, "the refund after resume", func() bool { return isRefunded("captured") })
 }
 
+// The required behavior is that the metadata group begins an epoch, without which a returning node's revocations stop it.
+func TestExternalExpectedFailure_MetadataGroupBeginsAnEpochAfterARestartDuringTrustDisks(t *testing.T) {
+	t.Parallel()
+	released, current := buildReleasedBinary(t, previousRelease), devtest.BuildBinary(t)
+	c := startReleasedCluster(t, released, 3, 3)
+	trusted := c.processIDs[:2]
+	c.rollBackNodes(released, trusted, func() { c.waitForStatusCheck() })
+	c.startNodes(current, trusted...)
+	c.CommandBinary = current
+	c.waitForWaitingReplicas(14)
+	c.RequireSuccess("trust-disks", "0", "--accept-data-loss")
+
+	c.stopNodes(trusted...)
+	c.startNodes(current, trusted...)
+	c.waitForWaitingReplicas(12)
+	c.RequireSuccess("trust-disks", "--accept-data-loss")
+	require.False(t, slices.ContainsFunc(trusted, c.hasMetadataEpoch))
+}
+
 // The import has no further line to write when it resumes, so only the routing can tell it of the loss.
 func TestExternalImport_OfThePreviousReleaseNoticesTrustDisks(t *testing.T) {
 	t.Parallel()
 	const line = `{"key": "{acct:7}/balance", "value": "100"}` + "\n"
 	released, current := buildReleasedBinary(t, previousRelease), devtest.BuildBinary(t)
 	c := startReleasedCluster(t, current, 3, 3)
-	trusted, copies := c.processIDs[:2], t.TempDir()
-	c.stopNodes(c.processIDs...)
-	for _, processID := range trusted {
-		require.NoError(t, os.CopyFS(filepath.Join(copies, fmt.Sprint(processID)), os.DirFS(c.GetDataDirectory(processID))))
-	}
-	c.startNodes(current, c.processIDs...)
-	inputPath := filepath.Join(t.TempDir(), "input.jsonl")
+	trusted, inputPath := c.processIDs[:2], filepath.Join(t.TempDir(), "input.jsonl")
 	arguments := []string{"import", inputPath, "--checkpoint", inputPath + ".checkpoint"}
-	require.NoError(t, os.WriteFile(inputPath, []byte(line+"invalid\n"), 0o600))
-	c.CommandBinary = released
-	c.RequireFailure("resumes after line 1", arguments...)
-
-	c.stopNodes(c.processIDs...)
-	for _, processID := range trusted {
-		require.NoError(t, os.RemoveAll(c.GetDataDirectory(processID)))
-		require.NoError(t, os.Rename(filepath.Join(copies, fmt.Sprint(processID)), c.GetDataDirectory(processID)))
-	}
+	c.rollBackNodes(current, trusted, func() {
+		require.NoError(t, os.WriteFile(inputPath, []byte(line+"invalid\n"), 0o600))
+		c.CommandBinary = released
+		c.RequireFailure("resumes after line 1", arguments...)
+	})
 	c.startNodes(current, trusted...)
 	c.CommandBinary = current
-	devtest.WaitUntil(t, "all replicas wait", func() bool {
-		var status cluster.Status
-		output, _, _ := c.RunCommand("status", "--json")
-		return json.Unmarshal([]byte(output), &status) == nil && len(status.WaitingReplicas) == 14
-	})
+	c.waitForWaitingReplicas(14)
 	c.RequireSuccess("trust-disks", "--accept-data-loss")
 
 	require.NoError(t, os.WriteFile(inputPath, []byte(line), 0o600))

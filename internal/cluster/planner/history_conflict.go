@@ -46,22 +46,37 @@ func (p *Planner) proposeHistoryConflicts(now time.Time) (conflicts map[uint32]*
 	return conflicts, hasChanged
 }
 
+// leadsBesideRecovery reports whether a replica leads a majority of a trusted history from before the recovery that latest follows.
+// A recovery leaves the history that it replaces no majority, so trust-disks has since accepted older copies.
+func (s *shardState) leadsBesideRecovery(replica Replica, latest *nodev1.Membership) bool {
+	membership := replica.Status.Membership
+	if !replica.Status.IsLeader || len(membership.GetEarlierHistoryNumbers()) == 0 || latest.HistoryNumber == 0 || !IsSuperseded(membership.Version, latest.Version) {
+		return false
+	}
+	report := ShardReport{Membership: membership, Leader: replica, Replicas: s.report.Replicas}
+	return report.HasConfirmedLeader()
+}
+
 // findHistoryConflict returns nil unless the latest history would erase, revoke or ignore a replica of an incomparable one.
 func (p *Planner) findHistoryConflict(shardID uint32, now time.Time) *nodev1.HistoryConflict {
 	topology, shard := p.plan.Topology, &p.shards[shardID]
 	latest := shard.membership
-	if len(latest.GetEarlierHistoryNumbers()) == 0 {
+	if latest.GetHistoryNumber() == 0 {
 		return nil
 	}
 	if published := topology.FindValidReplicas(shardID).ToMembership(); published.IsLaterThan(latest) {
 		latest = published
 	}
-	historyNumbers, term := []uint64{latest.HistoryNumber}, latest.HistoryNumber
+	historyNumbers, term := []uint64{latest.HistoryNumber}, uint64(0)
+	if len(latest.EarlierHistoryNumbers) > 0 {
+		term = latest.HistoryNumber
+	}
 	for _, replica := range shard.report.Replicas {
 		status := replica.Status
 		term = max(term, status.Term)
-		if latest.IsIncomparableWith(status.Membership) && !topology.HistoryConflicts[shardID].Abandons(status.Membership.HistoryNumber) &&
-			(status.IsLeader || shard.isRemoved(replica) || topology.IsRevoked(shardID, status.ReplicaId, status.Membership)) {
+		isConflicting := shard.leadsBesideRecovery(replica, latest) || latest.IsIncomparableWith(status.Membership) &&
+			(status.IsLeader || shard.isRemoved(replica) || topology.IsRevoked(shardID, status.ReplicaId, status.Membership))
+		if isConflicting && !topology.HistoryConflicts[shardID].Abandons(status.Membership.HistoryNumber) {
 			historyNumbers = append(historyNumbers, status.Membership.HistoryNumber)
 		}
 	}

@@ -16,7 +16,7 @@ func (x *Membership) continuesHistory(historyNumber uint64) bool {
 
 // Covers reports whether membership precedes the end of the conflict, which may be nil. A later recovery also ends it.
 func (x *HistoryConflict) Covers(membership *Membership) bool {
-	return membership.GetHistoryNumber() < x.GetFirstTerm()
+	return membership.GetHistoryNumber() < x.GetFirstTerm() || slices.Contains(x.GetHistoryNumbers(), membership.GetHistoryNumber())
 }
 
 // Keeps reports whether the operator has chosen the history of membership.
