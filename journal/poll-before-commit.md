@@ -34,9 +34,10 @@ For the same reason the result is valid before it commits. An only voter has no 
 **Wrong guesses.** The first version waited without a limit for the result to be stored. A full follower refuses such an entry, so a new leader would have served no reads. The hold now ends after 1 s in either phase.
 A new leader whose term begins an epoch makes no such poll, because the result would restore the membership from before that epoch.
 
-**Cost.** A promotion or a removal of a voter has two more entries. The shard's writes wait meanwhile for two more round trips and one sync. That was not timed.
+**Cost.** A promotion or a removal of a voter has two more entries. The shard's writes wait meanwhile for two more round trips and one sync. An independent check by a model timed rebuilds on five real processes on one host, with all followers up, one down and one paused.
+The longest time between two writes of a key was 38 to 81 ms in six runs, and 42 to 79 ms with `992f56b7`.
 
 **What remains.** The poll needs format version 6, because earlier releases do not echo the field that tells the two polls apart. A hold that times out commits the change as before.
 
 **Tests.** `TestMissedPromotion_BlocksNoMajorityAtItsCommit` replaces the script. `TestMissedPromotion_GivesNoVoteWithTheMarkerOfAnEarlierMachineAtItsCommit` is the second execution of the earlier proof.
-The `TestPendingPoll_` tests have a case for each rule, with mutations in `test/mutation/absence.go`. Five tests of the later poll alone now run at format version 5.
+The `TestPendingPoll_` tests have a case for each rule, with mutations in `test/mutation/absence.go`. Five tests of the later poll alone run at format version 5, and at 6 after a hold that has timed out.

@@ -22,6 +22,8 @@ status: open
 **Cost.** The writes in flight get unknown outcomes, also those of the node's other shards with these peers. A node that is unfit for another reason does the same if it cannot drain within 2 s.
 
 **What remains.** An idle link looks healthy, so the leaderships return after the probation, which doubles each time, and the delay repeats. In the simulation, writes with a timeout of 1 s failed for 5.0 s.
+An independent check by a model measured 4.7 to 5.2 s at five times the link's rate with the probe of the other outage tests, and 6.2 to 12 s in 60 seeds at 13 times. The drain takes 2.2 s of that. Presumably most of the rest passes before the node is slow.
+A shorter drain would not keep the limit of 5 s, and was not tried. `TestExpectedFailure_SlowLinkOfTheLeaderStopsWritesWithAShortTimeoutOnlyBriefly` shows it.
 The node must also notice that it is slow. With three nodes and a link of 16 kB/s for 400 kB/s it does not, and `test/repro/slow_link_keeps_leader.py` had no success for 27 s. Pings and pongs wait behind the entries there.
 Keeping the last round trip time while no pong arrives did not help, and was discarded. Presumably the peers stop reporting too. Pings that bypass the queue were not tried.
 

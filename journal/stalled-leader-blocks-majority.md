@@ -72,3 +72,6 @@ The leader took its own debt for the cause of its throttling. Debt makes a flush
 
 Requiring that the leader's compactions advance was not built, because one table of a healthy compaction can take long. A leader on which only compactions hang therefore still stays while most followers have debt.
 `TestCompactionDebt_KeepsNoLeaderWhoseFlushesHang` fails with the mutation `compaction_debt_excuses_stalled_flush`.
+
+An independent check by a model confirmed that remainder in the simulation. With compactions of 1.5 s per table, writes stopped for 8.4 to 10.6 s in six seeds until the leader moved, and for 0.5 to 1.9 s without the hang.
+No fix was tried: within 5 s, a hang looks like one slow table. `TestExpectedFailure_CompactionDebtKeepsNoLeaderWhoseCompactionsHang` shows it.

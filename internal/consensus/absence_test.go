@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/wire"
 	nodev1 "github.com/dorellpay/onelog/proto/onelog/node/v1"
 )
@@ -32,6 +34,23 @@ func (g *testGroup) tickLeader(nodeID uint32, tickCount int, isDelivered func(wi
 func (g *testGroup) removeVoter(nodeID uint32, isDelivered func(wire.Message) bool) {
 	require.NoError(g.t, removeMember(g.hosts[1].replica, nodeID))
 	g.tickLeader(1, retryTicks, isDelivered)
+}
+
+// removeVoterWithoutPendingPoll drops the reports of the poll before the commit, so that only the later one can have a result.
+func (g *testGroup) removeVoterWithoutPendingPoll(nodeID uint32, isDelivered func(wire.Message) bool) {
+	isDeliveredAfterCommit := func(m wire.Message) bool { return (isNoSightingsResponse(m) || m.Commit == 0) && isDelivered(m) }
+	require.NoError(g.t, removeMember(g.hosts[1].replica, nodeID))
+	if g.hosts[1].GetFormatVersion() >= pendingPollFormatVersion {
+		g.tickLeader(1, stableTicks, isDeliveredAfterCommit)
+	}
+	g.tickLeader(1, retryTicks, isDeliveredAfterCommit)
+}
+
+// runAtPollFormats runs test at the format versions without and with a poll before the commit.
+func runAtPollFormats(t *testing.T, test func(t *testing.T, formatVersion uint32)) {
+	for _, formatVersion := range []uint32{pendingPollFormatVersion - 1, format.CurrentVersion} {
+		t.Run(fmt.Sprint("format ", formatVersion), func(t *testing.T) { test(t, formatVersion) })
+	}
 }
 
 // restartWithMarker restarts node 5 with its first recordCount log records, and starts a campaign of node 2.
@@ -95,58 +114,66 @@ func TestAbsence_IsNoEvidenceForAnOldCopyOfAReporter(t *testing.T) {
 }
 
 func TestAbsence_IsNoEvidenceAcrossAChangeWithoutAPoll(t *testing.T) {
-	for _, unpolledNodeID := range []uint32{6, 7} {
-		g := newGroupWithDownNodes(t, 8, 5, 6, 7)
-		g.hosts[1].formatVersion = pendingPollFormatVersion - 1
-		for nodeID := uint32(8); nodeID > 5; nodeID-- {
-			isDelivered := func(m wire.Message) bool { return nodeID != unpolledNodeID || isNoSightingsResponse(m) }
-			g.removeVoter(nodeID, isDelivered)
-			g.tickLeader(1, stableTicks, isDelivered)
+	runAtPollFormats(t, func(t *testing.T, formatVersion uint32) {
+		for _, unpolledNodeID := range []uint32{6, 7} {
+			g := newGroupWithDownNodes(t, 8, 5, 6, 7)
+			g.hosts[1].formatVersion = formatVersion
+			for nodeID := uint32(8); nodeID > 5; nodeID-- {
+				isDelivered := func(m wire.Message) bool { return nodeID != unpolledNodeID || isNoSightingsResponse(m) }
+				g.removeVoterWithoutPendingPoll(nodeID, isDelivered)
+				g.tickLeader(1, stableTicks, isDelivered)
+			}
+			require.False(t, g.canActivateWithMarker(len(g.hosts[5].records)), "no poll after the removal of node %d", unpolledNodeID)
 		}
-		require.False(t, g.canActivateWithMarker(len(g.hosts[5].records)), "no poll after the removal of node %d", unpolledNodeID)
-	}
+	})
 }
 
 // Node 4 could lose the removal in a restart, and then answer a comparison without it.
 func TestAbsence_TakesNoReportOfAVoterThatHasNotStoredTheChange(t *testing.T) {
-	g := newGroupWithDownNodes(t, 6, 5)
-	g.hosts[1].formatVersion = pendingPollFormatVersion - 1
-	g.hosts[4].isStalled = true
-	g.removeVoter(6, func(m wire.Message) bool { return m.From != 3 || isNoSightingsResponse(m) })
-	require.EqualValues(t, 2, g.hosts[4].replica.membership.Version)
-	require.True(t, g.hosts[1].replica.membership.NeedsPoll)
+	runAtPollFormats(t, func(t *testing.T, formatVersion uint32) {
+		g := newGroupWithDownNodes(t, 6, 5)
+		g.hosts[1].formatVersion = formatVersion
+		g.hosts[4].isStalled = true
+		g.removeVoterWithoutPendingPoll(6, func(m wire.Message) bool { return m.From != 3 || isNoSightingsResponse(m) })
+		require.EqualValues(t, 2, g.hosts[4].replica.membership.Version)
+		require.True(t, g.hosts[1].replica.membership.NeedsPoll)
+	})
 }
 
 func TestAbsence_IsCollectedByTheNextLeaderAfterAPollWithoutReports(t *testing.T) {
-	g := newGroupWithDownNodes(t, 6, 5, 6)
-	g.hosts[1].formatVersion = pendingPollFormatVersion - 1
-	g.removeVoter(6, isNoSightingsResponse)
-	require.True(t, g.hosts[1].replica.GetStatus().IsChangingMembership)
-	g.tickLeader(1, stableTicks, isNoSightingsResponse)
-	require.False(t, g.hosts[1].replica.GetStatus().IsChangingMembership)
+	runAtPollFormats(t, func(t *testing.T, formatVersion uint32) {
+		g := newGroupWithDownNodes(t, 6, 5, 6)
+		g.hosts[1].formatVersion = formatVersion
+		g.removeVoterWithoutPendingPoll(6, isNoSightingsResponse)
+		require.True(t, g.hosts[1].replica.GetStatus().IsChangingMembership)
+		g.tickLeader(1, stableTicks, isNoSightingsResponse)
+		require.False(t, g.hosts[1].replica.GetStatus().IsChangingMembership)
 
-	g.startCampaign(3)
-	g.tickLeader(3, retryTicks, deliverAll)
-	require.True(t, g.canActivateWithMarker(len(g.hosts[5].records)))
+		g.startCampaign(3)
+		g.tickLeader(3, retryTicks, deliverAll)
+		require.True(t, g.canActivateWithMarker(len(g.hosts[5].records)))
+	})
 }
 
 func TestAbsence_RequiresReportsFromAMajority(t *testing.T) {
-	for _, test := range []struct {
-		voterCount, reporterCount uint32
-		isAbsenceExpected         bool
-	}{{6, 2, false}, {6, 3, true}, {7, 3, false}, {7, 4, true}} {
-		g := newGroupWithDownNodes(t, test.voterCount, 5, test.voterCount)
-		g.hosts[1].formatVersion = pendingPollFormatVersion - 1
-		isDelivered := func(m wire.Message) bool { return m.From <= uint64(test.reporterCount) || isNoSightingsResponse(m) }
-		g.removeVoter(test.voterCount, isDelivered)
-		g.tickLeader(1, stableTicks, isDelivered)
-		membership := g.hosts[1].replica.membership
-		require.EqualValues(t, 2, membership.Version, "%+v", test)
-		require.Equal(t, test.isAbsenceExpected, findAbsence(membership, 5) != nil, "%+v", test)
-		if test.voterCount == 6 { // The handshakes of node 5 are a majority only of five voters.
-			require.Equal(t, test.isAbsenceExpected, g.canActivateWithMarker(len(g.hosts[5].records)), "%+v", test)
+	runAtPollFormats(t, func(t *testing.T, formatVersion uint32) {
+		for _, test := range []struct {
+			voterCount, reporterCount uint32
+			isAbsenceExpected         bool
+		}{{6, 2, false}, {6, 3, true}, {7, 3, false}, {7, 4, true}} {
+			g := newGroupWithDownNodes(t, test.voterCount, 5, test.voterCount)
+			g.hosts[1].formatVersion = formatVersion
+			isDelivered := func(m wire.Message) bool { return m.From <= uint64(test.reporterCount) || isNoSightingsResponse(m) }
+			g.removeVoterWithoutPendingPoll(test.voterCount, isDelivered)
+			g.tickLeader(1, stableTicks, isDelivered)
+			membership := g.hosts[1].replica.membership
+			require.EqualValues(t, 2, membership.Version, "%+v", test)
+			require.Equal(t, test.isAbsenceExpected, findAbsence(membership, 5) != nil, "%+v", test)
+			if test.voterCount == 6 { // The handshakes of node 5 are a majority only of five voters.
+				require.Equal(t, test.isAbsenceExpected, g.canActivateWithMarker(len(g.hosts[5].records)), "%+v", test)
+			}
 		}
-	}
+	})
 }
 
 func TestAbsence_IsNotRecordedIfAllVotersHaveStoredTheChange(t *testing.T) {
@@ -161,18 +188,20 @@ func TestAbsence_IsNotRecordedIfAllVotersHaveStoredTheChange(t *testing.T) {
 }
 
 func TestMarker_WithoutEvidenceIsAWaitThatTrustDiskEnds(t *testing.T) {
-	g := newGroupWithDownNodes(t, 6, 5, 6)
-	g.hosts[1].formatVersion = pendingPollFormatVersion - 1
-	g.removeVoter(6, isNoSightingsResponse)
-	r := g.restartWithMarker(len(g.hosts[5].records))
-	for tickCount := range stableTicks {
-		require.False(t, g.pollActivation(), "CanActivate after %d ticks", tickCount)
-		require.False(t, r.TrustDisk(time.Time{}), "TrustDisk after %d ticks", tickCount)
-		r.Tick()
-	}
-	require.Contains(t, r.GetStatus().WaitReason, "nodes [3 4 6] have not answered")
-	require.True(t, r.TrustDisk(time.Time{}))
-	require.True(t, r.CanActivate())
+	runAtPollFormats(t, func(t *testing.T, formatVersion uint32) {
+		g := newGroupWithDownNodes(t, 6, 5, 6)
+		g.hosts[1].formatVersion = formatVersion
+		g.removeVoterWithoutPendingPoll(6, isNoSightingsResponse)
+		r := g.restartWithMarker(len(g.hosts[5].records))
+		for tickCount := range stableTicks {
+			require.False(t, g.pollActivation(), "CanActivate after %d ticks", tickCount)
+			require.False(t, r.TrustDisk(time.Time{}), "TrustDisk after %d ticks", tickCount)
+			r.Tick()
+		}
+		require.Contains(t, r.GetStatus().WaitReason, "nodes [3 4 6] have not answered")
+		require.True(t, r.TrustDisk(time.Time{}))
+		require.True(t, r.CanActivate())
+	})
 }
 
 // Other stores run on the nodes of all voters that the replica knows.

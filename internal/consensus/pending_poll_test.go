@@ -58,6 +58,26 @@ func TestPendingPoll_NeedsAMajorityOfThePreviousVotersThatHasStoredTheChange(t *
 	require.Empty(t, memberships[1].Absences)
 }
 
+func TestPendingPoll_RequiresReportsFromAMajorityOfThePreviousVoters(t *testing.T) {
+	for _, test := range []struct {
+		voterCount, reporterCount uint32
+		isAbsenceExpected         bool
+	}{{6, 3, false}, {6, 4, true}, {7, 3, false}, {7, 4, true}} {
+		g := newGroupWithDownNodes(t, test.voterCount, 5, test.voterCount)
+		isDelivered := func(m wire.Message) bool {
+			return isNoReportAfterCommit(m) && (m.From <= uint64(test.reporterCount) || isNoSightingsResponse(m))
+		}
+		g.removeVoter(test.voterCount, isDelivered)
+		g.tickLeader(1, 2*stableTicks, isDelivered)
+		membership := g.hosts[1].replica.membership
+		require.EqualValues(t, 2, membership.Version, "%+v", test)
+		require.Equal(t, test.isAbsenceExpected, findAbsence(membership, 5) != nil, "%+v", test)
+		if test.voterCount == 6 { // The handshakes of node 5 are a majority only of five voters.
+			require.Equal(t, test.isAbsenceExpected, g.canActivateWithMarker(len(g.hosts[5].records)), "%+v", test)
+		}
+	}
+}
+
 func TestPendingPoll_TakesNoReportOfAnEarlierPoll(t *testing.T) {
 	g := newGroupWithDownNodes(t, 6, 5, 6)
 	g.removeVoter(6, isNoSightingsResponse)

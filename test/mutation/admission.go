@@ -45,6 +45,11 @@ var admissionMutations = []mutation{
 		tests:        []testName{{"internal/testkit/sim", "TestCompactionDebt_KeepsNoLeaderWhoseDiskHangs"}},
 	},
 	{
+		name:         "idle_node_compares_no_stall",
+		replacements: []replacement{{"internal/node/health/sampler.go", " || report.means[syncLatency] > MaxLogStall", ""}},
+		tests:        []testName{{"internal/testkit/sim", "TestSlowSyncs_OfAllNodesCauseNoElectionInAnIdleCluster"}},
+	},
+	{
 		name:         "compaction_debt_excuses_stalled_flush",
 		replacements: []replacement{{"internal/consensus/pacing.go", " && !g.host.HasStalledFlush()", ""}},
 		tests:        []testName{{"internal/testkit/sim", "TestCompactionDebt_KeepsNoLeaderWhoseFlushesHang"}},

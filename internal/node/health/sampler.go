@@ -96,7 +96,7 @@ func (s *sampler) observeSync(duration time.Duration) {
 	}
 }
 
-// run samples rarely and sends nothing while neither the node nor a peer has requests.
+// run samples rarely and sends nothing while neither the node nor a peer has requests or a stalled log.
 func (s *sampler) run(ctx context.Context, clientLoops []*eventloop.Loop) {
 	for _, loop := range clientLoops {
 		s.clientLoops = append(s.clientLoops, sampledLoop{Loop: loop})
@@ -120,7 +120,8 @@ func (s *sampler) run(ctx context.Context, clientLoops []*eventloop.Loop) {
 		}
 		report, peerReports := s.compareLatencies()
 		s.traffic.addSample(&s.sample, math.Float64frombits(s.utilizationBits.Load()), report.means[roundTripLatency])
-		if s.saturation.backlogTime > 0 || report.isSlow || s.sample.hasRequests() {
+		// Without reports, a node takes a stall of all disks for its own fault.
+		if s.saturation.backlogTime > 0 || report.isSlow || s.sample.hasRequests() || report.means[syncLatency] > MaxLogStall {
 			loadedUntil = time.Now().Add(reportLifetime)
 		}
 		interval, report.needsReports = idleSampleInterval, time.Now().Before(loadedUntil)

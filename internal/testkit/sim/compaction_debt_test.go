@@ -119,3 +119,22 @@ func TestCompactionDebt_KeepsNoLeaderWhoseFlushesHang(t *testing.T) {
 		require.False(s.t, findReplica(leader.requireStatus(), testedShard).IsLeader)
 	})
 }
+
+// The followers' compactions are behind, but advance. See docs/reference/known-issues.md.
+func TestExpectedFailure_CompactionDebtKeepsNoLeaderWhoseCompactionsHang(t *testing.T) {
+	runWithSlowCompactions(t, 8, 1500*time.Millisecond, func(s *simulation) {
+		leader := s.waitUntilBalanced().leaders[testedShard]
+		writeUntil := func(endTime time.Time) {
+			s.writeRandomValues(math.MaxInt64, endTime, false, 100*time.Millisecond, time.Second)
+		}
+		writeUntil(time.Now().Add(10 * time.Second))
+		endTime := time.Now().Add(25 * time.Second)
+		leader.setInterceptor(func(operation simdisk.Operation) error {
+			if operation.Kind == simdisk.KindSync && strings.HasSuffix(operation.Path, ".sst") && !isStagedFile(operation.Path) {
+				time.Sleep(time.Until(endTime))
+			}
+			return nil
+		})
+		require.Greater(s.t, s.measureWriteOutage(func() { writeUntil(endTime) }), writeOutageLimit)
+	})
+}
