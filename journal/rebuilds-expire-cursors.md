@@ -21,7 +21,11 @@ No format changes, and a crash leaves a log that ends before the tables, which a
 On three processes with 200 MB of retained log and a running writer, each rebuild took 2.2 s, the logs then had 25, 225 and 225 MB, and the feed had all 9,584 changes.
 
 **Cost.** Each new replica makes one call to each voter. A copy takes up to the retention budget at the snapshot rate, and begins a new lease of five minutes. Logs that are being truncated take turns in having the earliest entry, so then the first rebuild can copy too.
-Copied entries may have values that were erased since, so their purge counts from the copy. Omitting the entries up to the last erasure would have expired the cursors that need that erasure.
+
+**Erased values.** Copied entries may have values that were erased since. At first their purge counted from the copy, which an independent check by a model refused: each further copy could extend the promised two intervals.
+Omitting the entries up to the last erasure would have expired the cursors that need that erasure. So the source reports the time until its own purge, and the new replica's node then purges its log up to the copy. A source whose purge is due offers nothing.
+That time is not stored, because the intervals count from a restart. A round now tells the replicas of a shard apart, or the progress of an earlier one could cover a copy.
+It costs that node the earlier log of its other shards too, up to an interval early, and one more round after the upgrade. The test is `TestPurge_KeepsItsBoundForCopiedLog`, with the mutation `copied_log_awaits_round`.
 
 **Not fixed.** A copy that a crash or an error has interrupted is not repeated, because the replica has then started, and its log cannot grow at the front. That is a known issue with an expected failure.
 

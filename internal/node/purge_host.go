@@ -51,6 +51,7 @@ func (w *worker) listPurgePositions() map[uint32]purge.Position {
 	for _, hosted := range w.replicas {
 		if position := positions[hosted.GetShard()]; hosted.GetState().GetErasureEnd() != 0 {
 			position.ErasureEnd, position.ForeignResultCount = hosted.GetState().GetErasureEnd(), hosted.GetState().GetForeignResultCount()
+			position.ReplicaID = hosted.GetID()
 			positions[hosted.GetShard()] = position
 		}
 	}

@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/dorellpay/onelog/internal/consensus"
+	"github.com/dorellpay/onelog/internal/node/purge"
 	"github.com/dorellpay/onelog/internal/node/transfer"
 	"github.com/dorellpay/onelog/internal/snapshot"
 	"github.com/dorellpay/onelog/internal/storage/engine"
@@ -99,6 +101,19 @@ func (h transferHost) WriteNewLog(ctx context.Context, shard uint32, addRecords 
 		return err
 	}
 	return h.log.WaitDurable(ctx, ticket)
+}
+
+func (h transferHost) GetLogPurgeTime(ctx context.Context, shard uint32) (time.Time, error) {
+	w := h.getWorker(shard)
+	position, err := callWorker(ctx, w, func() (purge.Position, error) { return w.listPurgePositions()[shard], nil })
+	if err != nil {
+		return time.Time{}, err
+	}
+	return h.purger.GetLogPurgeTime(shard, position), nil
+}
+
+func (h transferHost) ScheduleLogPurge(shard uint32, dueTime time.Time) {
+	h.purger.ScheduleLogPurge(shard, dueTime)
 }
 
 func (h transferHost) CheckReadError(err error) error { return h.checkReadError(err) }

@@ -41,6 +41,11 @@ var feedMutations = []mutation{
 		tests:        listFeedTest("KeepsItsCursorWhileAllReplicasAreRebuilt/3"),
 	},
 	{
+		name:         "copied_log_awaits_round",
+		replacements: []replacement{{"internal/node/transfer/retained_log.go", "if first.PurgeDelayMs != 0 {", "if false {"}},
+		tests:        []testName{{"internal/testkit/sim", "TestPurge_KeepsItsBoundForCopiedLog"}},
+	},
+	{
 		name:         "reader_abandons_retaining_node",
 		replacements: []replacement{{"internal/logreader/source.go", "mayBeRetained = true", "mayBeRetained = false"}},
 		tests:        listFeedTest("KeepsItsCursorWhileTheLastReplicaFromBeforeAMoveIsDown/reader"),

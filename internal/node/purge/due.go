@@ -45,9 +45,9 @@ func (p *Purger) startTask(due dueShard, work func() (flushedTime uint64, err er
 	return started
 }
 
-// startTasks runs at most one task for the log, and one for each shard.
-func (p *Purger) startTasks(ctx context.Context) {
-	var latest dueShard
+// startTasks runs at most one task for the log, and one for each shard. copySequence is the result of advanceCopies.
+func (p *Purger) startTasks(ctx context.Context, copySequence uint64) {
+	latest := dueShard{LogSequence: copySequence}
 	for _, shard := range slices.Sorted(maps.Keys(p.progress.Due)) {
 		due := p.progress.Due[shard]
 		_, isPending := p.progress.Pending[shard]
@@ -55,7 +55,7 @@ func (p *Purger) startTasks(ctx context.Context) {
 			p.shardTasks[shard] = p.startTask(due, func() (uint64, error) { return p.Host.PurgeShard(ctx, shard) })
 		}
 	}
-	if len(p.progress.Due) > 0 && p.logTask.needsSuccessor(latest, false) {
+	if (len(p.progress.Due) > 0 || copySequence != 0) && p.logTask.needsSuccessor(latest, false) {
 		p.logTask = p.startTask(latest, func() (uint64, error) { return 0, p.Host.PurgeLog(ctx, latest.LogSequence) })
 	}
 }

@@ -46,6 +46,8 @@ type Position struct {
 	ErasureEnd uint64 `json:"erasure_end_ms,omitempty"`
 	// ForeignResultCount is kv.State.GetForeignResultCount.
 	ForeignResultCount uint64 `json:"foreign_result_count,omitempty"`
+	// ReplicaID accompanies ErasureEnd, because a new replica may have copied entries that its predecessor has purged.
+	ReplicaID uint64 `json:"replica_id,omitempty"`
 	// RemovedReplicaID is the last replica that the node has removed, or 0.
 	RemovedReplicaID uint64 `json:"removed_replica_id,omitempty"`
 }
@@ -95,7 +97,7 @@ func (p progress) cloneMaps() progress {
 func (p progress) isPurged(shard uint32, position Position) bool {
 	purged := p.Purged[shard]
 	// A recovery can set a shard back, so any other end is a new one.
-	isCovered := position.ErasureEnd == purged.ErasureEnd && position.ForeignResultCount == purged.ForeignResultCount
+	isCovered := position.ErasureEnd == purged.ErasureEnd && position.ForeignResultCount == purged.ForeignResultCount && position.ReplicaID == purged.ReplicaID
 	return (position.ErasureEnd == 0 || isCovered) && position.RemovedReplicaID <= purged.RemovedReplicaID
 }
 
@@ -110,6 +112,9 @@ type Purger struct {
 	Interval time.Duration
 
 	progress progress
+	// publishedProgress is nil, or a clone of progress for other goroutines.
+	publishedProgress atomic.Pointer[progress]
+	copies            logCopies
 	// logTask is nil before the first due shard. shardTasks has the last task of each due shard.
 	logTask    *task
 	shardTasks map[uint32]*task
@@ -127,11 +132,14 @@ func (p *Purger) Run(ctx context.Context) {
 		p.Logger.Warn("purging every erased partition again, because the progress is unreadable", "error", err)
 	}
 	p.shardTasks = map[uint32]*task{}
+	p.publishedProgress.Store(new(p.progress.cloneMaps()))
 	defer p.goroutines.Wait()
 	for clock.Sleep(ctx, min(p.Interval/pollCount, maxPollInterval)) == nil {
 		problem, err := p.finishDueShards()
-		err = errors.Join(err, p.advanceRound(ctx))
-		if p.startTasks(ctx); ctx.Err() != nil {
+		copySequence, copyError := p.advanceCopies(ctx)
+		err = errors.Join(err, copyError, p.advanceRound(ctx))
+		p.publishedProgress.Store(new(p.progress.cloneMaps()))
+		if p.startTasks(ctx, copySequence); ctx.Err() != nil {
 			return
 		}
 		if err != nil {

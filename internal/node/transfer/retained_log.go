@@ -31,9 +31,12 @@ var ErrHasReplica = errors.New("the node has a replica of the shard")
 //     up to the flushed index, so none is ever replayed.
 //   - The log reaches that index only with an entry of the flushed term. After a failure or a crash it does not, and is reset.
 //   - It is within the snapshot rate and the budgets of the log, and its failure does not fail the snapshot.
+//   - Its erased values are purged when those of the source are.
 type retainedLog struct {
 	*nodev1.RetainedLog
 	source *snapshotSource
+	// requestTime is the start of PurgeDelayMs.
+	requestTime time.Time
 }
 
 // GetRetainedLog serves the call of that name.
@@ -42,10 +45,19 @@ func (s *Service) GetRetainedLog(ctx context.Context, request *nodev1.ReplicaReq
 	if err != nil {
 		return nil, err
 	}
+	// A purge that ends after this has only shortened the range.
+	purgeTime, err := s.config.Host.GetLogPurgeTime(ctx, request.ShardId)
+	if err != nil {
+		return nil, err
+	}
 	// This log is read first, so it is truncated no further than the range.
 	stored, retained := s.config.Log.GetDurableLog(request.ShardId), &nodev1.RetainedLog{}
 	retained.FirstIndex, retained.FirstRetainedIndex = s.config.Log.GetRetainedRange(request.ShardId)
-	if stored.ReplicaID != request.ReplicaId || retained.FirstRetainedIndex > stored.LastIndex+1 {
+	if !purgeTime.IsZero() {
+		retained.PurgeDelayMs = uint64(max(time.Until(purgeTime).Milliseconds(), 0))
+	}
+	isPurgeDue := !purgeTime.IsZero() && retained.PurgeDelayMs == 0
+	if isPurgeDue || stored.ReplicaID != request.ReplicaId || retained.FirstRetainedIndex > stored.LastIndex+1 {
 		retained.FirstRetainedIndex = 0
 	} else if retained.FirstRetainedIndex != 0 {
 		retained.PreviousTerm = stored.FindTerm(retained.FirstRetainedIndex - 1)
@@ -64,6 +76,9 @@ func (s *Service) copyRetainedLog(ctx context.Context, target *nodev1.SnapshotTa
 	first := selectRetainedLog(logs, s.config.Peers.LoadTopology().GetEffectiveReplicaCount(target.ShardId))
 	if first == nil || first.FirstRetainedIndex > flushed.Index {
 		return
+	}
+	if first.PurgeDelayMs != 0 {
+		defer s.config.Host.ScheduleLogPurge(target.ShardId, first.requestTime.Add(time.Duration(first.PurgeDelayMs)*time.Millisecond))
 	}
 	s.config.Peers.WatchConnectedPeer(ctx, abort, first.source.member.NodeId)
 	if err := s.copyEntries(ctx, abort, first, flushed, reportProgress); err != nil {
@@ -92,8 +107,9 @@ func (s *Service) listRetainedLogs(ctx context.Context, target *nodev1.SnapshotT
 			defer time.AfterFunc(ProgressTimeout, func() { abort(snapshot.ErrStalled) }).Stop()
 			s.config.Peers.WatchConnectedPeer(callCtx, abort, member.NodeId)
 			source := &snapshotSource{client: nodev1.NewNodeClient(connection), member: member, target: target}
+			requestTime := time.Now()
 			if retained, err := source.client.GetRetainedLog(callCtx, source.newRequest(0)); err == nil {
-				logs[index] = &retainedLog{retained, source}
+				logs[index] = &retainedLog{retained, source, requestTime}
 			}
 		})
 	}

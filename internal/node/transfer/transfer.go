@@ -20,6 +20,7 @@ import (
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sync/semaphore"
@@ -68,6 +69,9 @@ type Host interface {
 	) error
 	// WriteNewLog makes the records of addRecords durable, during an AdvanceFunc. It returns ErrHasReplica unless the node has no replica of shard.
 	WriteNewLog(ctx context.Context, shard uint32, addRecords func(*logstore.Batch)) error
+	// GetLogPurgeTime and ScheduleLogPurge are those of purge.Purger.
+	GetLogPurgeTime(ctx context.Context, shard uint32) (time.Time, error)
+	ScheduleLogPurge(shard uint32, dueTime time.Time)
 	// CheckReadError returns err, after it has acted on any damage that err shows.
 	CheckReadError(err error) error
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"crypto/rand"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,7 +11,9 @@ import (
 
 	"github.com/dorellpay/onelog/client"
 	"github.com/dorellpay/onelog/internal/backup"
+	"github.com/dorellpay/onelog/internal/request"
 	"github.com/dorellpay/onelog/internal/testkit/sim/simdisk"
+	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
 // rebuildNodesInTurn replaces the disks of groupSize nodes at a time.
@@ -100,5 +103,29 @@ func TestArchive_HasNoGapIfAllReplicasAreRebuiltWhileItIsStopped(t *testing.T) {
 		spans, err := backup.Verify(s.ctx, directory, nil)
 		require.NoError(s.t, err)
 		require.Len(s.t, spans, 1, "a gap begins a second span")
+	})
+}
+
+func TestPurge_KeepsItsBoundForCopiedLog(t *testing.T) {
+	const interval = 100 * time.Second
+	options := newFeedOptions()
+	options.nodeCount, options.shardCount, options.purgeInterval = 3, 2, interval
+	runIdleCluster(t, options, func(s *simulation) {
+		s.createWorkload()
+		// The tested erasure has to wait for the round of this one.
+		s.applyRequest(newRequest(&onelogv1.Operation{Type: request.Erase, Key: s.getKey(3-testedShard, "other")}))
+		time.Sleep(interval / 10)
+		replica, key, value := s.readFirstCursor(), s.getKey(testedShard, "customer"), rand.Text()
+		s.applyRequest(newPut(key, value))
+		s.applyRequest(newRequest(&onelogv1.Operation{Type: request.Erase, Key: key}))
+		erasureTime := time.Now()
+		time.Sleep(interval + interval/4)
+		// The last node copies from a copy.
+		s.rebuildNodesInTurn(s.nodes, 1)
+		require.NotEmpty(s.t, s.findValue(value))
+		require.NoError(s.t, s.readFeedUntilCut(replica, client.FeedOptions{}))
+		require.Less(s.t, time.Since(erasureTime), 2*interval)
+		time.Sleep(time.Until(erasureTime.Add(2*interval + copyTime)))
+		require.Empty(s.t, s.findValue(value))
 	})
 }

@@ -3949,7 +3949,9 @@ type RetainedLog struct {
 	FirstIndex         uint64 `protobuf:"varint,1,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
 	FirstRetainedIndex uint64 `protobuf:"varint,2,opt,name=first_retained_index,json=firstRetainedIndex,proto3" json:"first_retained_index,omitempty"`
 	// The term of the entry before first_retained_index.
-	PreviousTerm  uint64 `protobuf:"varint,3,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
+	PreviousTerm uint64 `protobuf:"varint,3,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
+	// The time until the node purges erased values from these entries, or 0 if it knows of none.
+	PurgeDelayMs  uint64 `protobuf:"varint,4,opt,name=purge_delay_ms,json=purgeDelayMs,proto3" json:"purge_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4001,6 +4003,13 @@ func (x *RetainedLog) GetFirstRetainedIndex() uint64 {
 func (x *RetainedLog) GetPreviousTerm() uint64 {
 	if x != nil {
 		return x.PreviousTerm
+	}
+	return 0
+}
+
+func (x *RetainedLog) GetPurgeDelayMs() uint64 {
+	if x != nil {
+		return x.PurgeDelayMs
 	}
 	return 0
 }
@@ -5496,12 +5505,13 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"\x05local\x18\x02 \x01(\bR\x05local\x12#\n" +
 	"\romits_records\x18\x03 \x01(\bR\fomitsRecords\x12?\n" +
 	"\tcondition\x18\n" +
-	" \x01(\v2!.onelog.node.v1.RecoveryConditionR\tcondition\"\x85\x01\n" +
+	" \x01(\v2!.onelog.node.v1.RecoveryConditionR\tcondition\"\xab\x01\n" +
 	"\vRetainedLog\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x120\n" +
 	"\x14first_retained_index\x18\x02 \x01(\x04R\x12firstRetainedIndex\x12#\n" +
-	"\rprevious_term\x18\x03 \x01(\x04R\fpreviousTerm\"\xf6\x01\n" +
+	"\rprevious_term\x18\x03 \x01(\x04R\fpreviousTerm\x12$\n" +
+	"\x0epurge_delay_ms\x18\x04 \x01(\x04R\fpurgeDelayMs\"\xf6\x01\n" +
 	"\x10RetainLogRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x06R\tclusterId\x12\x1b\n" +

@@ -1159,6 +1159,7 @@ func (m *RetainedLog) CloneVT() *RetainedLog {
 	r.FirstIndex = m.FirstIndex
 	r.FirstRetainedIndex = m.FirstRetainedIndex
 	r.PreviousTerm = m.PreviousTerm
+	r.PurgeDelayMs = m.PurgeDelayMs
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3368,6 +3369,9 @@ func (this *RetainedLog) EqualVT(that *RetainedLog) bool {
 		return false
 	}
 	if this.PreviousTerm != that.PreviousTerm {
+		return false
+	}
+	if this.PurgeDelayMs != that.PurgeDelayMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7263,6 +7267,11 @@ func (m *RetainedLog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PurgeDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeDelayMs))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.PreviousTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousTerm))
 		i--
@@ -9609,6 +9618,9 @@ func (m *RetainedLog) SizeVT() (n int) {
 	}
 	if m.PreviousTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousTerm))
+	}
+	if m.PurgeDelayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PurgeDelayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18755,6 +18767,25 @@ func (m *RetainedLog) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PreviousTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeDelayMs", wireType)
+			}
+			m.PurgeDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeDelayMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -29907,6 +29938,25 @@ func (m *RetainedLog) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PreviousTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeDelayMs", wireType)
+			}
+			m.PurgeDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeDelayMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
