@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/dorellpay/onelog/internal/clock"
+	"github.com/dorellpay/onelog/internal/router"
 	"github.com/dorellpay/onelog/internal/rpc"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
@@ -60,6 +61,9 @@ func (c *Client) ReadChanges(ctx context.Context, options FeedOptions, handle fu
 		Prefix: []byte(options.Prefix), Cursor: options.Cursor, FromSnapshot: options.FromSnapshot,
 		ConsumerIndex: options.ConsumerIndex, ConsumerCount: options.ConsumerCount, SendsAcknowledgements: true,
 	}
+	// These cover the attempts since the last batch, and at most one for each address.
+	var failureCount int
+	var alerts []error
 	for turn, backoff := rand.Uint32()/2, minFeedBackoff; ; turn, backoff = turn+1, min(2*backoff, maxFeedBackoff) {
 		addresses := slices.Compact(slices.Sorted(slices.Values(append(c.router.GetAddresses(), c.endpoints...))))
 		address, batchCount := addresses[int(turn)%len(addresses)], 0
@@ -69,9 +73,15 @@ func (c *Client) ReadChanges(ctx context.Context, options FeedOptions, handle fu
 			if request.Cursor, batchCount = batch.Cursor, batchCount+1; batchCount > 1 {
 				backoff = minFeedBackoff
 			}
-			handleErr = handle(batch)
+			failureCount, alerts, handleErr = 0, nil, handle(batch)
 			return handleErr
 		})
+		if failureCount++; failureCount > len(addresses) {
+			failureCount, alerts = 1, nil
+		}
+		if router.IsCertificateAlert(err) {
+			alerts = append(alerts, err)
+		}
 		switch failure, isFailure := errors.AsType[*feedError](err); {
 		case handleErr != nil:
 			return handleErr
@@ -79,6 +89,9 @@ func (c *Client) ReadChanges(ctx context.Context, options FeedOptions, handle fu
 			return ctx.Err()
 		case isFailure && permanentFeedErrors[failure.Code] != nil:
 			return fmt.Errorf("%w: %s", permanentFeedErrors[failure.Code], failure.Message)
+		case 2*len(alerts) > len(addresses):
+			// A minority of the nodes may have a wrong clock or CA.
+			return fmt.Errorf("%w: most nodes refuse the client's certificate, which may be revoked or expired: %w", ErrPermissionDenied, alerts[0])
 		case options.OnRetry != nil:
 			options.OnRetry(fmt.Errorf("%s: %w", address, err))
 		}

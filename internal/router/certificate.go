@@ -35,8 +35,8 @@ func observeCertificate(config *tls.Config, name *atomic.Pointer[string]) *tls.C
 	return observed
 }
 
-// isCertificateAlert reports whether err is a node's TLS alert about the client's certificate. Package tls exports no type for it.
-func isCertificateAlert(err error) bool {
+// IsCertificateAlert reports whether err is a node's TLS alert about the client's certificate. Package tls exports no type for it.
+func IsCertificateAlert(err error) bool {
 	failure, ok := errors.AsType[*net.OpError](err)
 	return ok && failure.Op == "remote error" && strings.Contains(failure.Err.Error(), "certificate")
 }

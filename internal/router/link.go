@@ -255,7 +255,7 @@ func (l *link) requestConnection() {
 func (l *link) failAttempts(err error) {
 	now := l.router.getNow()
 	l.failure.Store(&err)
-	if isCertificateAlert(err) {
+	if IsCertificateAlert(err) {
 		l.certificateRefusal.Store(&err)
 	}
 	l.markUnusable(now)

@@ -87,24 +87,11 @@ func TestCall_DoesNotReportARefusedHandshakeAsATimeout(t *testing.T) {
 func checkRevokedCertificate(t *testing.T, nodeCount int, timeout time.Duration, checkError func(*testing.T, *onelogv1.Error)) {
 	directory := t.TempDir()
 	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: nodeCount, ReplicaCount: nodeCount, ShardCount: 1, TLS: true, DataDirectory: directory})
-	administrator := devcluster.GetCertificateFiles(directory, "admin")
 	runForEachLibrary(t, func(t *testing.T, current library) {
-		runCommand := func(arguments ...string) ([]byte, error) {
-			return exec.CommandContext(t.Context(), devtest.BuildBinary(t), arguments...).CombinedOutput()
-		}
-		to := newTarget(cluster)
-		name := "client-" + current.name
-		to.tls = devcluster.GetCertificateFiles(directory, name)
-		output, err := runCommand("cert", "--dir", filepath.Dir(to.tls.CA), "client", name, "--read", "{a}", "--write", "{a}")
-		require.NoError(t, err, "%s", output)
+		to, revokeCertificate := issueCertificate(t, cluster, directory, current)
 		d := current.startDriver(t, to)
 		d.requireApplied(newGet("{a}"))
-		devtest.WaitUntil(t, "the certificate is revoked", func() bool {
-			output, err := runCommand("cert", "revoke", to.tls.Certificate, "--endpoints", strings.Join(to.endpoints, ","), "--cluster-id", fmt.Sprint(to.clusterID),
-				"--tls-ca", administrator.CA, "--tls-cert", administrator.Certificate, "--tls-key", administrator.Key)
-			t.Logf("%s", output)
-			return err == nil
-		})
+		revokeCertificate()
 		message := newRequest(newIncrement("{a}", 1))
 		message.TimeoutMs = uint32(timeout.Milliseconds())
 		devtest.WaitUntil(t, "a call names the certificate", func() bool {
@@ -114,5 +101,43 @@ func checkRevokedCertificate(t *testing.T, nodeCount int, timeout time.Duration,
 			return response.Outcome == request.NotApplied && response.Error.Code == onelogv1.ErrorCode_ERROR_CODE_PERMISSION_DENIED &&
 				strings.Contains(response.Error.Message, "revoked")
 		})
+	})
+}
+
+// issueCertificate returns a target with a new certificate for the prefix "{a}". directory is the cluster's DataDirectory.
+func issueCertificate(t *testing.T, cluster *devcluster.Cluster, directory string, current library) (_ target, revokeCertificate func()) {
+	administrator := devcluster.GetCertificateFiles(directory, "admin")
+	runCommand := func(arguments ...string) ([]byte, error) {
+		return exec.CommandContext(t.Context(), devtest.BuildBinary(t), arguments...).CombinedOutput()
+	}
+	to := newTarget(cluster)
+	name := "client-" + current.name
+	to.tls = devcluster.GetCertificateFiles(directory, name)
+	output, err := runCommand("cert", "--dir", filepath.Dir(to.tls.CA), "client", name, "--read", "{a}", "--write", "{a}")
+	require.NoError(t, err, "%s", output)
+	return to, func() {
+		devtest.WaitUntil(t, "the certificate is revoked", func() bool {
+			output, err := runCommand("cert", "revoke", to.tls.Certificate, "--endpoints", strings.Join(to.endpoints, ","), "--cluster-id", fmt.Sprint(to.clusterID),
+				"--tls-ca", administrator.CA, "--tls-cert", administrator.Certificate, "--tls-key", administrator.Key)
+			t.Logf("%s", output)
+			return err == nil
+		})
+	}
+}
+
+func TestFeed_NamesARevokedCertificate(t *testing.T) {
+	directory := t.TempDir()
+	cluster := devtest.StartCluster(t, devcluster.Options{NodeCount: 3, ReplicaCount: 3, ShardCount: 1, TLS: true, DataDirectory: directory,
+		ServerArguments: []string{"--memory-budget", "8GiB"}}) // The number of feeds depends on it.
+	runForEachLibrary(t, func(t *testing.T, current library) {
+		to, revokeCertificate := issueCertificate(t, cluster, directory, current)
+		to.timeout = 20 * time.Second
+		feed := current.startConsumer(t, to, &onelogv1.ChangesRequest{Prefix: []byte("{a}")})
+		_, first := feed.waitForBatches(t, 0)
+		require.Nil(t, first.Failure)
+		revokeCertificate()
+		_, last := feed.waitForBatches(t, 1)
+		require.Equal(t, "permission_denied", last.Failure.GetCode(), last)
+		require.Contains(t, last.Failure.Message, "revoked")
 	})
 }

@@ -274,6 +274,8 @@ func connectGoClient(t testing.TB, to target) (_ driver, err error) {
 			failure := &onelogv1.FeedFailure{Message: err.Error()}
 			if errors.Is(err, client.ErrInvalid) {
 				failure.Code = "invalid"
+			} else if errors.Is(err, client.ErrPermissionDenied) {
+				failure.Code = "permission_denied"
 			}
 			to.handleBatch(&onelogv1.ChangeBatch{Failure: failure})
 		})

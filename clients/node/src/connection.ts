@@ -19,7 +19,7 @@ const [MAX_BATCH_COUNT, MAX_BATCH_SIZE] = [512, 1 << 20];
 const CREDIT_LIFETIME_MS = 1000;
 const CLOCK_STEP_MS = 24 * 3600_000;
 const REQUESTS_FIELD = 1;
-const CERTIFICATE_ALERT = /alert.*(certificate|unknown.ca)/i;
+export const CERTIFICATE_ALERT = /alert.*(certificate|unknown.ca)/i;
 
 export function getBackoff(failureCount: number, minMs: number, maxMs: number): number {
   return (Math.min(minMs * 2 ** failureCount, maxMs) * (1 + Math.random())) / 2;

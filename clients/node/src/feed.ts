@@ -3,7 +3,7 @@
 import type { Socket } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { getBackoff } from "./connection.js";
+import { CERTIFICATE_ALERT, getBackoff } from "./connection.js";
 import { shuffleItems } from "./discovery.js";
 import { NotAppliedError } from "./errors.js";
 import { describeError, dialNode, encodeFrame, FEED_MAGIC, readFrames } from "./framing.js";
@@ -114,6 +114,8 @@ class FeedReader implements ChangeFeed {
   #deadline = Infinity;
   /** The time from a batch to the next read is the consumer's, and postpones the deadline. */
   #batchTime: number | undefined;
+  /** Empty, or describes a TLS alert about the certificate since the last frame of any node. */
+  #certificateAlert = "";
 
   constructor(router: Router, { signal, prefix = "", cursor, ...options }: FeedOptions, timeoutMs: number) {
     if (typeof (cursor ?? "") !== "string") {
@@ -176,8 +178,14 @@ class FeedReader implements ChangeFeed {
         [this.#frames, this.#deadline] = [undefined, Math.min(this.#deadline, performance.now() + this.#timeoutMs)];
         if (error instanceof NotAppliedError) {
           throw error;
-        } else if (performance.now() >= this.#deadline && !this.#signal.aborted) {
+        } else if (CERTIFICATE_ALERT.test(describeError(error))) {
+          this.#certificateAlert = `${this.#address} refuses the client's certificate, which may be revoked or expired: ${describeError(error)}`;
+        }
+        if (performance.now() >= this.#deadline && !this.#signal.aborted) {
           this.#deadline = Infinity;
+          if (this.#certificateAlert) {
+            throw new NotAppliedError("permission_denied", undefined, this.#certificateAlert);
+          }
           throw new NotAppliedError("unavailable", "connection_failed", `${this.#address}: ${describeError(error)}`);
         }
       }
@@ -196,6 +204,7 @@ class FeedReader implements ChangeFeed {
   }
 
   #acceptBatch({ changeSets, cursor, cut, failure, needsAcknowledgement }: feed.ChangeBatch): ChangeBatch {
+    this.#certificateAlert = "";
     if (failure) {
       const isTransient = failure.code === "unavailable" || failure.code === "overloaded";
       throw isTransient ? new Error(failure.message) : new NotAppliedError(failure.code, undefined, failure.message);

@@ -24,7 +24,7 @@ _SUSPECT_TICKS, _PING_TICKS, _SILENCE_TICKS = 12, 15, 100
 _MAX_BATCH_COUNT, _MAX_BATCH_SIZE = 512, 1 << 20
 _CREDIT_LIFETIME = 1.0
 _CLOCK_STEP_MS = 24 * 3600_000
-_CERTIFICATE_ALERT = re.compile("alert.*(certificate|unknown.ca)", re.IGNORECASE)
+CERTIFICATE_ALERT = re.compile("alert.*(certificate|unknown.ca)", re.IGNORECASE)
 
 
 def get_backoff(failure_count: int, minimum: float, maximum: float) -> float:
@@ -242,7 +242,7 @@ class Connection(asyncio.Protocol):
     def close(self, message: str) -> None:
         if not self.is_closed:
             self.is_closed = True
-            if _CERTIFICATE_ALERT.search(message):
+            if CERTIFICATE_ALERT.search(message):
                 self.node.certificate_alert = message
             if self._transport:
                 self._transport.abort()

@@ -9,7 +9,7 @@ from typing import Literal, NamedTuple
 
 from google.protobuf.message import DecodeError
 
-from ._connection import get_backoff
+from ._connection import CERTIFICATE_ALERT, get_backoff
 from ._errors import NotAppliedError
 from ._framing import FEED_MAGIC, HEADER, encode_preamble, get_dial_arguments, read_frame
 from ._records import check_flag, convert_time, decode_text, encode_text
@@ -115,6 +115,8 @@ class FeedReader:
         self._failure_count, self._deadline = 0, math.inf if has_position(request) else time.monotonic() + timeout
         # The time from a batch to the next read is the consumer's, and postpones _deadline.
         self._batch_time: float | None = None
+        # Empty, or describes a TLS alert about the certificate since the last frame of any node.
+        self._certificate_alert = ""
 
     def start_batch(self) -> "asyncio.Task[ChangeBatch | NotAppliedError]":
         self._task = self._task or self._router.loop.create_task(self._receive_batch())
@@ -157,7 +159,12 @@ class FeedReader:
             except (OSError, EOFError, DecodeError, MemoryError, asyncio.TimeoutError) as error:
                 self._disconnect()
                 self._deadline = min(self._deadline, time.monotonic() + self._timeout)
+                if CERTIFICATE_ALERT.search(str(error)):
+                    self._certificate_alert = (
+                        f"{self._address} refuses the client's certificate, which may be revoked or expired: {error}")
                 if time.monotonic() >= self._deadline:
+                    if self._certificate_alert:
+                        return NotAppliedError("permission_denied", None, self._certificate_alert)
                     return NotAppliedError("unavailable", "connection_failed", f"{self._address}: {error!r}")
             self._router.request_refresh()
             await asyncio.sleep(get_backoff(self._failure_count, 0.2, 2))
@@ -195,6 +202,7 @@ class FeedReader:
                 self._silence_timeout, self._streams[0].set_exception, ConnectionError("the node does not answer"))
 
     def _accept_batch(self, batch: feed.ChangeBatch) -> ChangeBatch | NotAppliedError:
+        self._certificate_alert = ""
         if batch.failure.code in ("unavailable", "overloaded"):
             raise ConnectionError(batch.failure.message)
         if batch.failure.code:

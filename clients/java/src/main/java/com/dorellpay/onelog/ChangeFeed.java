@@ -31,6 +31,8 @@ public final class ChangeFeed implements AutoCloseable {
   private long deadline = Long.MAX_VALUE;
   /** 0, or the time of the last batch. The time until the next read is the consumer's, and postpones the deadline. */
   private long batchTime;
+  /** Null, or describes a TLS alert about the certificate since the last frame of any node. */
+  private String certificateAlert;
 
   ChangeFeed(Router router, FeedOptions options, long timeoutMs) {
     this.router = router;
@@ -71,8 +73,14 @@ public final class ChangeFeed implements AutoCloseable {
         socket.close();
         socket = null;
         deadline = Math.min(deadline, Timing.getNow() + timeoutMs);
+        if (Connection.CERTIFICATE_ALERT.matcher(e.toString()).find()) {
+          certificateAlert = address + " refuses the client's certificate, which may be revoked or expired: " + e;
+        }
         if (Timing.getNow() >= deadline) {
           deadline = Long.MAX_VALUE;
+          if (certificateAlert != null) {
+            throw new NotAppliedException("permission_denied", "", certificateAlert);
+          }
           throw new NotAppliedException("unavailable", "connection_failed", address + ": " + e);
         }
       }
@@ -109,6 +117,7 @@ public final class ChangeFeed implements AutoCloseable {
       socket.writeFrame(new byte[0]);
     }
     FeedOuterClass.ChangeBatch batch = FeedOuterClass.ChangeBatch.parseFrom(socket.readFrame());
+    certificateAlert = null;
     FeedOuterClass.FeedFailure failure = batch.getFailure();
     if (Set.of("unavailable", "overloaded").contains(failure.getCode())) {
       throw new IOException(failure.getMessage());

@@ -29,7 +29,7 @@ final class Connection {
   private static final long CLOCK_STEP_MS = 24 * 3600_000;
   private static final int HOT = 2;
   /** It also matches the exception of FramedSocket.connect for an alert that could not be read. */
-  private static final Pattern CERTIFICATE_ALERT = Pattern.compile("alert.*(certificate|unknown_ca)");
+  static final Pattern CERTIFICATE_ALERT = Pattern.compile("alert.*(certificate|unknown_ca)");
 
   final Node node;
   final Map<Long, Call> sent = new LinkedHashMap<>();
