@@ -23,7 +23,7 @@ or for a misspelled job. Both now also test `absent()`. The cost is that a clust
 
 ## The edits since 992f56b7
 
-A second independent check by a model read the edits to existing tests, test tools, mutations, scenarios and the gate, up to `eb5621df`: the net change of each older file, and each commit that
+A second independent check by a model read the edits to existing tests, test tools, mutations, scenarios and the gate, up to `d439c254`: the net change of each older file, and each commit that
 changed a line of a newer test. It did not read the new tests, or run the newer scripts that were deleted with their fixes. No seed count fell, and no skip was added. These edits are not strictly stricter:
 
 | Edit | Verdict |
@@ -37,13 +37,13 @@ changed a line of a newer test. It did not read the new tests, or run the newer 
 | The consensus simulator ran only at format 6, although a rolling upgrade runs at format 5 | **Restored.** Each seed runs at both |
 | The planner's model has other follower costs | The old ones pass too. Other seeds found [a remaining limit](noise-of-withheld-cpu-time.md), with an expected failure |
 | Three loads that the planner had to concentrate are lower or stay spread, and the tolerance of a division is lower | Justified: it [concentrates only what it predicts to fit](leaders-by-capacity.md). Staying spread refuses nothing |
-| Shared compaction debt may move 19 leaders instead of none, under a shorter load | The test was wrong, since a node whose peers have caught up must hand over. One of 12 seeds moved 8, and the others none. The old load moved none in six runs |
+| Shared compaction debt may move 19 leaders instead of none, under a shorter load | The test was wrong, since a node whose peers have caught up must hand over. One of 12 seeds moved 8, and the others none. With the old load, one of 15 runs moved 8 too |
 | A delayed repeat of a decline comes later | Justified: at the old time it gets its decline instead of an unknown outcome, which a new test covers |
 | A failed export retains the log for five minutes, and its mutation is gone | Justified: no reader releases a position early now |
 | A purge may end 2 s after a stalled flush instead of waiting, and frees the segment of a damaged entry | Justified: it moves those entries aside |
 | The test of the headline cuts one more node's links | Justified: another leader now takes over from the old fault, which has its own simulation |
 | The simulation resumes shards, and its feed accepts a changed history, after `trust-disks`. Imported holds need `resume` | Justified by those contracts |
-| Five tests of absences run only at format 5 | Justified: format 6 polls before the commit, with nine new tests |
+| Five tests of absences ran only at format 5 | They run at both formats again, since `20973a43` |
 | A recovered shard is read through five nodes instead of three | The test was wrong, since any of them can lead |
 | A node may map 640 MiB instead of 512 | The test was wrong. It now bounds the resident peak at 512 MiB, which is the promise |
 | The test of an unreachable consumer opens its feed again if that ends for another reason | An added retry, accepted: it passes only once the node has counted the stalled connection |
@@ -51,5 +51,7 @@ changed a line of a newer test. It did not read the new tests, or run the newer 
 | Java's calls after a full heap are no longer tested, and the gate omits two scripts that need idle cores | Each is a known issue that CI does not show |
 | Tests of the file pool, `StreamRecords`, rounds and the gates of format 5 were deleted, with one mutation | Justified: that code is gone |
 | A unary call without its message no longer has to time out | Justified: that now happens only while over half of the budget for calls is used, which a new test covers |
+| After an outage, `accept-clock` may refuse if late clocks have run alone, and a test of stored time first gets the report of a peer | Justified: those nodes now record early TTLs. The outage also writes during that time, which it had skipped |
+| The negated bounds of a decline admit no increment that overflows | Justified: the product admits less, which a new test covers |
 | Five older scripts were deleted as fixed | Four pass unchanged. `hanging_flushes_throttle_node` cannot name salted tables, and its simulation hangs 12 flushes instead of 9 |
 | Five mutations name another test | Accepted. Their earlier tests remain |
