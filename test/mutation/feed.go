@@ -46,6 +46,11 @@ var feedMutations = []mutation{
 		tests:        []testName{{"internal/testkit/sim", "TestPurge_KeepsItsBoundForCopiedLog"}},
 	},
 	{
+		name:         "purge_progress_covers_new_replica",
+		replacements: []replacement{{"internal/node/purge/purge.go", " && position.ReplicaID == purged.ReplicaID", ""}},
+		tests:        []testName{{"internal/node/purge", "TestPurger_RepeatsAPurgedErasureOnlyForANewReplica"}},
+	},
+	{
 		name:         "reader_abandons_retaining_node",
 		replacements: []replacement{{"internal/logreader/source.go", "mayBeRetained = true", "mayBeRetained = false"}},
 		tests:        listFeedTest("KeepsItsCursorWhileTheLastReplicaFromBeforeAMoveIsDown/reader"),

@@ -56,3 +56,34 @@ func TestPurger_RepeatsAFailedShardThatNoRoundListsAgain(t *testing.T) {
 		require.Empty(t, purger.GetProblem())
 	})
 }
+
+// rebuildingHost has one shard with an erasure, whose replica can be replaced.
+type rebuildingHost struct {
+	unloadingHost
+	replicaID atomic.Uint64
+}
+
+func (h *rebuildingHost) ListPositions(context.Context) (map[uint32]Position, error) {
+	return map[uint32]Position{1: {ErasureEnd: 1, ReplicaID: h.replicaID.Load()}}, nil
+}
+
+// A restart loses the purge time of a copied log, so only a round covers that.
+func TestPurger_RepeatsAPurgedErasureOnlyForANewReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval = time.Hour
+		host, fileSystem := &rebuildingHost{}, simdisk.New(1).Mount()
+		countRoundsAfterRestart := func(replicaID uint64) uint64 {
+			host.replicaID.Store(replicaID)
+			firstSequence := host.sequence.Load()
+			ctx, cancel := context.WithTimeout(t.Context(), 4*interval)
+			defer cancel()
+			purger := &Purger{Host: host, FS: fileSystem, Clock: host, Logger: slog.New(slog.DiscardHandler), Path: "/purge", Interval: interval}
+			purger.Run(ctx)
+			return host.sequence.Load() - firstSequence
+		}
+		require.NotZero(t, countRoundsAfterRestart(1), "first replica")
+		require.Zero(t, countRoundsAfterRestart(1), "same replica")
+		require.NotZero(t, countRoundsAfterRestart(2), "new replica")
+		require.Zero(t, countRoundsAfterRestart(2), "new replica, after its purge")
+	})
+}
