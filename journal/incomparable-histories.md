@@ -30,8 +30,20 @@ so the existing comparisons and the erasure need no second order.
 **Cost.** The conflict also stops a shard whose clocks were right, which had continued by itself, and one removed replica of the lost history suffices for that. A membership grows by 8 bytes per `trust-disks`, up to 128. Format version 6.
 
 **What remains.** A returning majority [serves until the controller has seen both sides](trusted-stores-that-were-replaced.md#no-node-can-stop-a-returning-majority-in-time). The metadata group still follows the clocks, because it
-has to store the choice. It has no records, and its plan continues from the newest topology. Two commands that choose the same second and elect in the same term give their histories one number, which hides the conflict.
-Each has an expected failure. [Copies from before a recovery](trusted-copies-from-before-a-recovery.md) are a further case.
+has to store the choice. It has no records, and its plan continues from the newest topology. The proof above rules out a right automatic order for it too.
+A choice by the operator that is stored outside that group was not built. Each has an expected failure. [Copies from before a recovery](trusted-copies-from-before-a-recovery.md) are a further case.
 
 **Tests.** `TestTrustDisks_StopsAShardWithIncomparableHistoriesUntilOneIsKept` replaces the expected failure and `TestTrustDisks_OutranksAnEarlierTrustWhoseShardHadMovedAway`, with both offsets of the clocks.
 `TestTrustDisks_KeepsTheHistoryOfTheEarlierTrustOnRequest`, `TestTrustDisks_KeepsReplacedStoresWhoseClocksWereBehind` and `TestTrustDisks_ContinuesAnEarlierTrustWithoutAConflict` are new.
+
+## Two commands in one second
+
+Two commands that chose the same second and elected in the same term gave their histories one number, which hid the conflict. A trusted replica now starts at a random one of its epoch's first 2^18 terms.
+Equal numbers remain possible, with a probability of about 2^-17 for three replicas on each side. The two histories still start from the same record version, until the kept one begins its next epoch.
+`TestTrustDisk_BeginsDifferentHistoriesInOneSecond` replaces the expected failure.
+
+## No routing version tells the previous import of every loss
+
+The `import` of `992f56b7` notices a loss only if the routing version has risen. In the two executions above, each set of disks chooses its routing version from the same inputs, and so chooses the same one.
+One execution needs the first set's version to be higher, and the other needs the second set's. So no choice is right in both while the sets cannot reach each other, and an import can end in that time.
+A further rise once a node with the other number returns would only shorten that time, and was not built. The expected failure stays.

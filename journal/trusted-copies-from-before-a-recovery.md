@@ -24,8 +24,21 @@ Only the recovered history can be kept. The operator can copy the trusted data d
 
 **Cost.** The controller also reads the replicas of recovered and restored shards for a conflict in each round. No format changes.
 
-**What remains.** The controller sees no trusted leader if a returning topology has revoked the trusted replicas or fenced one of their stores first. After a revocation it erases them
-(`TestExpectedFailure_TrustOutranksTheRevocationsOfAnEarlierRecovery`). After a fence the shard had no leader on real processes, and `recover` chose the lost history if one of its replicas ran.
-A recovery by a release before format version 5 has no history number, and so causes no conflict. No fix of these was built.
-
 **Tests.** `TestTrustDisks_StopsAShardThatAlsoHasARecoveredHistory`, and `TestRecover_EndsAConflictOfHistories`.
+
+## A revocation or a fence hid the trusted leader
+
+That fix needed a trusted leader. If a returning topology had revoked the trusted replicas first, the controller erased them. After a fence the shard had no leader, and `recover` chose the recovered history.
+
+**Cause.** A recovery outranked every earlier membership, and did not record which histories it had replaced.
+
+**Fix.** The origin of a recovered membership lists the trusted histories that the command has seen, with their ancestors, and so does a revocation. A replica of any other trusted history is a conflict, with or without a leader.
+Its store does not declare itself damaged, and `recover` skips the shard unless it has `--discard-damaged`. A fenced store was already kept until an operator erases it.
+
+**Cost.** Up to 512 bytes per membership and revocation of a shard that was trusted and then recovered. Only such shards have the fields, so they need format version 6.
+A removed replica on a node that was silent during a recovery from an older backup now stops the shard when it returns.
+
+**What remains.** Only the recovered history can be kept. A recovery by a release before format version 5 has no history number, and so causes no conflict. No fix of these two was built.
+
+**Tests.** `TestTrustDisks_KeepsReplicasThatAnEarlierRecoveryHasRevoked` replaces the expected failure. `TestTrustDisks_KeepsStoresThatWereReplacedAfterARecovery` and
+`TestRecover_DiscardsATrustedHistoryBesideARecoveredOneOnlyOnRequest` are new. None was repeated on real processes, and none has a fence of a trusted store.

@@ -17,6 +17,10 @@ import (
 // then has terms of its own, by which detectDivergence recognizes it.
 const trustedTermGap = 1 << 20
 
+// epochTermOffsetCount bounds the random first term within an epoch, which becomes the history number. It separates the histories of
+// two TrustDisk calls whose wall clocks show one second. AppendTermStart takes a gap of trustedTermGap/2 for another such call.
+const epochTermOffsetCount = trustedTermGap / 4
+
 // activation decides when a replica may take part in Raft. Its disk may have been
 // rolled back, so it needs evidence: the host's marker, or a comparison with other voters.
 type activation struct {
@@ -109,7 +113,7 @@ func (g *Group) TrustDisk(epochTime time.Time) (wasWaiting bool) {
 	}
 	a, term := &g.activation, g.hardState.Term
 	if !epochTime.IsZero() {
-		term = format.ChooseNextEpoch(max(term, g.term), epochTime)
+		term = format.ChooseNextEpoch(max(term, g.term), epochTime) + g.host.GetRandom()%epochTermOffsetCount
 	} else if !a.hasCompared {
 		term += trustedTermGap
 	}

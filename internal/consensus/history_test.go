@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -53,13 +54,19 @@ func TestRenumberHistory_OrdersEpochsAndRecoveriesByTime(t *testing.T) {
 	}
 }
 
-// The required behavior is that the two histories are incomparable.
-func TestExpectedFailure_TrustsInOneSecondAndTermBeginDifferentHistories(t *testing.T) {
-	beginHistory := func(lastIndex uint64) *nodev1.Membership {
-		position := &nodev1.AppliedState{Index: lastIndex, Term: 2, Membership: &nodev1.Membership{Version: 1, NextReplicaId: 6}}
-		term := format.ChooseNextEpoch(position.Term, time.Unix(1_800_000_000, 0)) + 1
-		require.NoError(t, AdvancePosition(position, &raftpb.Entry{Index: new(lastIndex + 1), Term: &term}))
+func TestTrustDisk_BeginsDifferentHistoriesInOneSecond(t *testing.T) {
+	beginHistory := func(seed uint64) *nodev1.Membership {
+		g := newLedGroupOfFive(t)
+		require.NoError(t, removeMember(g.hosts[1].replica, 2))
+		g.runUntilIdle(connectNodes(1, 2))
+		r := g.rollBack(5, len(g.hosts[5].records))
+		r.AssumeCurrent()
+		require.False(t, g.runComparison(r, connectNodes(1, 2, 5)))
+		g.random = rand.New(rand.NewPCG(seed, 0))
+		require.True(t, r.TrustDisk(time.Unix(1_800_000_000, 0)))
+		position := &nodev1.AppliedState{Index: 10, Term: 2, Membership: &nodev1.Membership{Version: 1, NextReplicaId: 6}}
+		require.NoError(t, AdvancePosition(position, &raftpb.Entry{Index: new(uint64(11)), Term: new(r.hardState.Term + 1)}))
 		return position.Membership
 	}
-	require.False(t, beginHistory(10).IsIncomparableWith(beginHistory(20)))
+	require.True(t, beginHistory(1).IsIncomparableWith(beginHistory(2)))
 }

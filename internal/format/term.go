@@ -58,12 +58,13 @@ func ChooseEpochAfter(membership *nodev1.Membership, term uint64, now time.Time)
 	return ChooseNextEpoch(max(term, lastEpoch<<epochShift), now)
 }
 
-// HasTrustedReplica reports whether one of a store's replicas is in an epoch, and revoked at most by an incomparable history. If topology
+// HasTrustedReplica reports whether one of a store's replicas is in an epoch, and revoked at most by a history that does not know its own. If topology
 // no longer lists that store, trust-disks has accepted the loss of its replacement, and the store can have the only copies of the later writes.
 func HasTrustedReplica(topology *nodev1.Topology, replicas []*nodev1.ReplicaStatus) bool {
 	return slices.ContainsFunc(replicas, func(replica *nodev1.ReplicaStatus) bool {
+		revoker := topology.FindValidReplicas(replica.ShardId).ToMembership()
 		return BeginsEpoch(0, replica.Term) && !topology.HistoryConflicts[replica.ShardId].Abandons(replica.Membership.GetHistoryNumber()) &&
 			(!topology.IsRevoked(replica.ShardId, replica.ReplicaId, replica.Membership) ||
-				topology.FindValidReplicas(replica.ShardId).ToMembership().IsIncomparableWith(replica.Membership))
+				revoker.IsIncomparableWith(replica.Membership) || revoker.OmitsTrustedHistory(replica.Membership))
 	})
 }

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -30,6 +31,39 @@ func (r *Recovery) chooseHistoryNumber(now time.Time) uint64 {
 			shard.source.Status.GetMembership().GetVersion())
 	}
 	return raiseVersion(highest, now)
+}
+
+// maxKnownHistoryCount bounds RecoveryOrigin.KnownHistoryNumbers. A replica of an omitted history causes a conflict, which is safe.
+const maxKnownHistoryCount = 64
+
+// listKnownHistories returns the histories of trust-disks whose replicas the controller may erase after the recovery of shard.
+func (r *Recovery) listKnownHistories(shard Shard) []uint64 {
+	historyNumbers := slices.Clone(r.survey.Topology.HistoryConflicts[shard.ShardID].GetHistoryNumbers())
+	for _, replica := range append(slices.Clone(r.survey.Shards[shard.ShardID].Replicas), shard.source.Replica) {
+		membership := replica.Status.GetMembership()
+		historyNumbers = append(historyNumbers, membership.GetOrigin().GetKnownHistoryNumbers()...)
+		if earlier := membership.GetEarlierHistoryNumbers(); len(earlier) > 0 {
+			historyNumbers = append(append(historyNumbers, earlier...), membership.HistoryNumber)
+		}
+	}
+	slices.Sort(historyNumbers)
+	historyNumbers = slices.Compact(historyNumbers)
+	return historyNumbers[max(0, len(historyNumbers)-maxKnownHistoryCount):]
+}
+
+// checkNoTrustedHistoryOmitted fails if source outranks a replica only by a recovery that preceded the trust-disks of that replica.
+func checkNoTrustedHistoryOmitted(source candidate, replicas []candidate, conflict *nodev1.HistoryConflict) error {
+	var nodeIDs []uint32
+	for _, replica := range replicas {
+		if membership := replica.Status.Membership; source.Status.GetMembership().OmitsTrustedHistory(membership) && !conflict.Abandons(membership.HistoryNumber) {
+			nodeIDs = append(nodeIDs, replica.NodeID)
+		}
+	}
+	if len(nodeIDs) == 0 {
+		return nil
+	}
+	return fmt.Errorf("nodes %v have writes since a trust-disks on copies from before an earlier recovery, which the recovered copy lacks: "+
+		"follow docs/runbooks/waiting-for-trust-disks.md, or discard those writes with --discard-damaged", nodeIDs)
 }
 
 // historyPosition orders the copies of a shard. A recovery raises membershipVersion by planner.RecoveryGap,

@@ -108,3 +108,23 @@ func TestSelectSource_DistinguishesTheReplicaIDsOfEpochsAndRecoveries(t *testing
 		}
 	}
 }
+
+func TestListKnownHistories_CoversTheReplicasThatARecoveryReplaces(t *testing.T) {
+	recovery := planEditedCluster(t, func(_ *nodev1.Topology, statuses map[uint32]*nodev1.NodeStatus) {
+		for nodeID, status := range statuses {
+			membership := status.Replicas[1].Membership
+			membership.HistoryNumber, membership.EarlierHistoryNumbers = 10*uint64(nodeID), []uint64{0, 7}
+			membership.Origin = &nodev1.RecoveryOrigin{KnownHistoryNumbers: []uint64{5}}
+			if nodeID > 2 {
+				status.Replicas = status.Replicas[:1]
+			}
+		}
+	})
+	recovered := &nodev1.Membership{
+		Version: 2 * nodev1.RecoveryGap, Origin: &nodev1.RecoveryOrigin{KnownHistoryNumbers: recovery.listKnownHistories(recovery.Shards[0])},
+	}
+	for historyNumber, isOmitted := range map[uint64]bool{5: false, 7: false, 10: false, 20: false, 30: true} {
+		trusted := &nodev1.Membership{Version: 1, HistoryNumber: historyNumber, EarlierHistoryNumbers: []uint64{0}}
+		require.Equal(t, isOmitted, recovered.OmitsTrustedHistory(trusted), "history %d", historyNumber)
+	}
+}

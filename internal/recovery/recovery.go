@@ -246,6 +246,10 @@ func (r *Recovery) installShard(ctx context.Context, client *cluster.Client, sha
 			return err
 		}
 	}
+	if historyNumbers := r.listKnownHistories(shard); len(historyNumbers) > 0 {
+		installation.Membership.Origin = shard.source.position.newOrigin()
+		installation.Membership.Origin.KnownHistoryNumbers = historyNumbers
+	}
 	return installation.InstallMembers(ctx, installation.Membership.Members)
 }
 

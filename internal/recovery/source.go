@@ -142,6 +142,9 @@ func (s *sourceSelector) selectSource(ctx context.Context, survey *cluster.Surve
 		// A loaded replica is tried, because its damage may not reach a live record.
 		return shard, newDamagedReplicaError(shard.source.NodeID)
 	}
+	if err := checkNoTrustedHistoryOmitted(shard.source, replicas, survey.Topology.HistoryConflicts[shardID]); err != nil && !s.options.DiscardsDamaged {
+		return shard, err
+	}
 	shard.SourceNodeID, shard.Index = shard.source.NodeID, shard.source.Status.GetLastIndex()
 	for _, replica := range replicas {
 		if replica.Status.Damage != "" && replica.NodeID != shard.SourceNodeID {

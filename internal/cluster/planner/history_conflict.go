@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 // A trust-disks on copies from before an earlier one begins a history that does not continue the earlier one's. No node
 // can tell which command came later, so the controller stops the shard until an operator keeps one history.
+// So it does after a trust-disks on copies from before a recovery.
 //
 // Invariants:
 //   - No replica of a data shard is erased for a history that is incomparable with its own, unless the operator has abandoned it.
@@ -67,15 +69,16 @@ func (p *Planner) findHistoryConflict(shardID uint32, now time.Time) *nodev1.His
 	if published := topology.FindValidReplicas(shardID).ToMembership(); published.IsLaterThan(latest) {
 		latest = published
 	}
-	historyNumbers, term := []uint64{latest.HistoryNumber}, uint64(0)
+	// A revocation by a recovered history has no history number.
+	historyNumbers, term := []uint64{cmp.Or(latest.HistoryNumber, shard.membership.HistoryNumber)}, uint64(0)
 	if len(latest.EarlierHistoryNumbers) > 0 {
 		term = latest.HistoryNumber
 	}
 	for _, replica := range shard.report.Replicas {
 		status := replica.Status
 		term = max(term, status.Term)
-		isConflicting := shard.leadsBesideRecovery(replica, latest) || latest.IsIncomparableWith(status.Membership) &&
-			(status.IsLeader || shard.isRemoved(replica) || topology.IsRevoked(shardID, status.ReplicaId, status.Membership))
+		isConflicting := shard.membership.OmitsTrustedHistory(status.Membership) || shard.leadsBesideRecovery(replica, latest) ||
+			latest.IsIncomparableWith(status.Membership) && (status.IsLeader || shard.isRemoved(replica) || topology.IsRevoked(shardID, status.ReplicaId, status.Membership))
 		if isConflicting && !topology.HistoryConflicts[shardID].Abandons(status.Membership.HistoryNumber) {
 			historyNumbers = append(historyNumbers, status.Membership.HistoryNumber)
 		}

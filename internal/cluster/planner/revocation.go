@@ -18,6 +18,7 @@ func hasFormerStores(descriptors []*nodev1.NodeDescriptor) bool {
 
 func listValidReplicas(membership *nodev1.Membership) *nodev1.ValidReplicas {
 	valid := &nodev1.ValidReplicas{NextReplicaId: membership.GetNextReplicaId(), MembershipVersion: membership.GetVersion()}
+	valid.KnownHistoryNumbers = membership.GetOrigin().GetKnownHistoryNumbers()
 	if earlier := membership.GetEarlierHistoryNumbers(); len(earlier) > 0 {
 		valid.HistoryNumber, valid.EarlierHistoryNumbers = membership.HistoryNumber, earlier
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/dorellpay/onelog/internal/cluster"
 	"github.com/dorellpay/onelog/internal/cluster/planner"
 	"github.com/dorellpay/onelog/internal/keyspace"
+	"github.com/dorellpay/onelog/internal/recovery"
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
@@ -52,8 +54,7 @@ func TestTrustDisks_StopsAShardThatAlsoHasARecoveredHistory(t *testing.T) {
 }
 
 // The replacement of a store publishes revocations, which end the trusted leader before the controller sees it.
-// The required behavior is that the trusted replicas stay, and that the read fails or returns "new".
-func TestExpectedFailure_TrustOutranksTheRevocationsOfAnEarlierRecovery(t *testing.T) {
+func TestTrustDisks_KeepsReplicasThatAnEarlierRecoveryHasRevoked(t *testing.T) {
 	runTrustedFleet(t, 5, lastShardID, func(f *trustedFleet) {
 		f.recoverMovedShard()
 		f.replaceMachines(f.missing[0])
@@ -63,9 +64,30 @@ func TestExpectedFailure_TrustOutranksTheRevocationsOfAnEarlierRecovery(t *testi
 		f.intact[0].startProcess()
 		time.Sleep(10 * time.Second)
 		f.startNodes()
-		time.Sleep(30 * time.Second)
+		require.NoError(f.t, f.keepHistory(f.requireStoppedShard()[f.missing[0].id]))
+		require.NoError(f.t, f.cancelDrains())
+		f.waitUntilHealthy()
 		require.Equal(f.t, "lost", f.readValue(f.trustedKey))
-		require.Empty(f.t, f.trusted[0].requireStatus().Replicas)
+	})
+}
+
+// The recovered history has lost its majority, so the operator cannot keep it.
+func TestRecover_DiscardsATrustedHistoryBesideARecoveredOneOnlyOnRequest(t *testing.T) {
+	runTrustedFleet(t, 5, lastShardID, (*trustedFleet).recoverMovedShard, func(f *trustedFleet) {
+		f.startNodes()
+		historyNumbers := f.requireStoppedShard()
+		hostIndex := slices.IndexFunc(f.intact, func(machine *simNode) bool { return historyNumbers[machine.id] != 0 })
+		f.replaceMachines(append(slices.Clone(f.missing), f.intact[hostIndex])...)
+		time.Sleep(10 * time.Second)
+		result, err := f.recoverWithOptions(recovery.SourceOptions{})
+		require.Contains(f.t, fmt.Sprint(result, err), "have writes since a trust-disks")
+
+		f.monitor.forgetLeaders()
+		_, err = f.recoverWithOptions(recovery.SourceOptions{DiscardsDamaged: true})
+		require.NoError(f.t, err)
+		require.NoError(f.t, f.cancelDrains())
+		f.waitUntilHealthy()
+		require.Equal(f.t, "lost", f.readValue(f.trustedKey))
 	})
 }
 
@@ -103,5 +125,26 @@ func TestExpectedFailure_TrustWithClocksBehindRaisesTheRoutingVersion(t *testing
 	runSecondTrust(t, -time.Hour, func(f *trustedFleet) { lostVersion = getRoutingVersion(f) }, func(f *trustedFleet) {
 		f.followRunbook()
 		require.False(f.t, planner.IsSuperseded(lostVersion, getRoutingVersion(f)))
+	})
+}
+
+// The recovered history has replaced the trusted stores twice, which a node would otherwise declare damaged and the controller erase.
+func TestTrustDisks_KeepsStoresThatWereReplacedAfterARecovery(t *testing.T) {
+	runTrustedFleet(t, 5, lastShardID, func(f *trustedFleet) {
+		f.recoverMovedShard()
+		require.NoError(f.t, f.cancelDrains())
+		f.waitUntilHealthy()
+		f.replaceStores(f.missing[0])
+		f.replaceTrustedStores()
+		f.replaceTrustedStores()
+	}, func(f *trustedFleet) {
+		f.intact[0].startProcess()
+		time.Sleep(10 * time.Second)
+		f.startNodes()
+		require.NoError(f.t, f.keepHistory(f.requireStoppedShard()[f.missing[0].id]))
+		// Shard 1 had moved to the stores that the copies have overwritten.
+		f.recoverFromReplicas()
+		f.waitUntilHealthy()
+		require.Equal(f.t, "lost", f.readValue(f.trustedKey))
 	})
 }

@@ -10,6 +10,13 @@ func (x *Membership) IsIncomparableWith(other *Membership) bool {
 		!x.continuesHistory(other.HistoryNumber) && !other.continuesHistory(x.HistoryNumber)
 }
 
+// OmitsTrustedHistory reports whether x follows a recovery that did not know the history of other, which trust-disks has begun
+// on disks from before that recovery. other can then have the only copy of later writes. Either membership may be nil.
+func (x *Membership) OmitsTrustedHistory(other *Membership) bool {
+	return len(other.GetEarlierHistoryNumbers()) > 0 && x.GetVersion() > other.Version+RecoveryGap/2 &&
+		!x.continuesHistory(other.HistoryNumber) && !slices.Contains(x.Origin.GetKnownHistoryNumbers(), other.HistoryNumber)
+}
+
 func (x *Membership) continuesHistory(historyNumber uint64) bool {
 	return x.HistoryNumber == historyNumber || slices.Contains(x.EarlierHistoryNumbers, historyNumber)
 }

@@ -981,8 +981,10 @@ type ValidReplicas struct {
 	// Those of that membership, if it has earlier_history_numbers. Format version 6.
 	HistoryNumber         uint64   `protobuf:"fixed64,4,opt,name=history_number,json=historyNumber,proto3" json:"history_number,omitempty"`
 	EarlierHistoryNumbers []uint64 `protobuf:"fixed64,5,rep,packed,name=earlier_history_numbers,json=earlierHistoryNumbers,proto3" json:"earlier_history_numbers,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// That of the membership's origin. Format version 6.
+	KnownHistoryNumbers []uint64 `protobuf:"fixed64,6,rep,packed,name=known_history_numbers,json=knownHistoryNumbers,proto3" json:"known_history_numbers,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ValidReplicas) Reset() {
@@ -1046,6 +1048,13 @@ func (x *ValidReplicas) GetHistoryNumber() uint64 {
 func (x *ValidReplicas) GetEarlierHistoryNumbers() []uint64 {
 	if x != nil {
 		return x.EarlierHistoryNumbers
+	}
+	return nil
+}
+
+func (x *ValidReplicas) GetKnownHistoryNumbers() []uint64 {
+	if x != nil {
+		return x.KnownHistoryNumbers
 	}
 	return nil
 }
@@ -1573,10 +1582,12 @@ type RecoveryOrigin struct {
 	// The version of a membership under which that log's last entry was written.
 	MembershipVersion uint64 `protobuf:"varint,1,opt,name=membership_version,json=membershipVersion,proto3" json:"membership_version,omitempty"`
 	// The end of that log.
-	HistoryTerm   uint64 `protobuf:"varint,3,opt,name=history_term,json=historyTerm,proto3" json:"history_term,omitempty"`
-	HistoryIndex  uint64 `protobuf:"varint,4,opt,name=history_index,json=historyIndex,proto3" json:"history_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HistoryTerm  uint64 `protobuf:"varint,3,opt,name=history_term,json=historyTerm,proto3" json:"history_term,omitempty"`
+	HistoryIndex uint64 `protobuf:"varint,4,opt,name=history_index,json=historyIndex,proto3" json:"history_index,omitempty"`
+	// The histories of TrustDisk that this recovery or an earlier one has continued or replaced. Format version 6.
+	KnownHistoryNumbers []uint64 `protobuf:"fixed64,9,rep,packed,name=known_history_numbers,json=knownHistoryNumbers,proto3" json:"known_history_numbers,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RecoveryOrigin) Reset() {
@@ -1628,6 +1639,13 @@ func (x *RecoveryOrigin) GetHistoryIndex() uint64 {
 		return x.HistoryIndex
 	}
 	return 0
+}
+
+func (x *RecoveryOrigin) GetKnownHistoryNumbers() []uint64 {
+	if x != nil {
+		return x.KnownHistoryNumbers
+	}
+	return nil
 }
 
 // AppliedState is stored atomically with a shard's records.
@@ -5179,14 +5197,15 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"first_term\x18\x03 \x01(\x04R\tfirstTerm\"Z\n" +
 	"\x12RevokedCertificate\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\fR\vfingerprint\x12\"\n" +
-	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\"\xe6\x01\n" +
+	"\rexpires_at_ms\x18\x02 \x01(\x03R\vexpiresAtMs\"\x9a\x02\n" +
 	"\rValidReplicas\x12\x1f\n" +
 	"\vreplica_ids\x18\x01 \x03(\x04R\n" +
 	"replicaIds\x12&\n" +
 	"\x0fnext_replica_id\x18\x02 \x01(\x04R\rnextReplicaId\x12-\n" +
 	"\x12membership_version\x18\x03 \x01(\x04R\x11membershipVersion\x12%\n" +
 	"\x0ehistory_number\x18\x04 \x01(\x06R\rhistoryNumber\x126\n" +
-	"\x17earlier_history_numbers\x18\x05 \x03(\x06R\x15earlierHistoryNumbers\"\x98\x01\n" +
+	"\x17earlier_history_numbers\x18\x05 \x03(\x06R\x15earlierHistoryNumbers\x122\n" +
+	"\x15known_history_numbers\x18\x06 \x03(\x06R\x13knownHistoryNumbers\"\x98\x01\n" +
 	"\aRestore\x12'\n" +
 	"\x0fmanifest_digest\x18\x01 \x01(\fR\x0emanifestDigest\x12\x1f\n" +
 	"\vversion_gap\x18\x02 \x01(\x04R\n" +
@@ -5233,11 +5252,12 @@ const file_onelog_node_v1_node_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1f\n" +
 	"\vboot_number\x18\x02 \x01(\x04R\n" +
 	"bootNumber\x12\x17\n" +
-	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\"\xa5\x01\n" +
+	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\"\xd9\x01\n" +
 	"\x0eRecoveryOrigin\x12-\n" +
 	"\x12membership_version\x18\x01 \x01(\x04R\x11membershipVersion\x12!\n" +
 	"\fhistory_term\x18\x03 \x01(\x04R\vhistoryTerm\x12#\n" +
-	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndexJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xf6\t\n" +
+	"\rhistory_index\x18\x04 \x01(\x04R\fhistoryIndex\x122\n" +
+	"\x15known_history_numbers\x18\t \x03(\x06R\x13knownHistoryNumbersJ\x04\b\x02\x10\x03J\x04\b\x05\x10\x06J\x04\b\x06\x10\aJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xf6\t\n" +
 	"\fAppliedState\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12:\n" +

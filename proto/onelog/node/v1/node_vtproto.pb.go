@@ -275,6 +275,11 @@ func (m *ValidReplicas) CloneVT() *ValidReplicas {
 		copy(tmpContainer, rhs)
 		r.EarlierHistoryNumbers = tmpContainer
 	}
+	if rhs := m.KnownHistoryNumbers; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.KnownHistoryNumbers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -474,6 +479,11 @@ func (m *RecoveryOrigin) CloneVT() *RecoveryOrigin {
 	r.MembershipVersion = m.MembershipVersion
 	r.HistoryTerm = m.HistoryTerm
 	r.HistoryIndex = m.HistoryIndex
+	if rhs := m.KnownHistoryNumbers; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.KnownHistoryNumbers = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1979,6 +1989,15 @@ func (this *ValidReplicas) EqualVT(that *ValidReplicas) bool {
 			return false
 		}
 	}
+	if len(this.KnownHistoryNumbers) != len(that.KnownHistoryNumbers) {
+		return false
+	}
+	for i, vx := range this.KnownHistoryNumbers {
+		vy := that.KnownHistoryNumbers[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2281,6 +2300,15 @@ func (this *RecoveryOrigin) EqualVT(that *RecoveryOrigin) bool {
 	}
 	if this.HistoryIndex != that.HistoryIndex {
 		return false
+	}
+	if len(this.KnownHistoryNumbers) != len(that.KnownHistoryNumbers) {
+		return false
+	}
+	for i, vx := range this.KnownHistoryNumbers {
+		vy := that.KnownHistoryNumbers[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4562,6 +4590,15 @@ func (m *ValidReplicas) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.KnownHistoryNumbers) > 0 {
+		for iNdEx := len(m.KnownHistoryNumbers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KnownHistoryNumbers[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KnownHistoryNumbers)*8))
+		i--
+		dAtA[i] = 0x32
+	}
 	if len(m.EarlierHistoryNumbers) > 0 {
 		for iNdEx := len(m.EarlierHistoryNumbers) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -5099,6 +5136,15 @@ func (m *RecoveryOrigin) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.KnownHistoryNumbers) > 0 {
+		for iNdEx := len(m.KnownHistoryNumbers) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.KnownHistoryNumbers[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KnownHistoryNumbers)*8))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.HistoryIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryIndex))
@@ -8567,6 +8613,9 @@ func (m *ValidReplicas) SizeVT() (n int) {
 	if len(m.EarlierHistoryNumbers) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.EarlierHistoryNumbers)*8)) + len(m.EarlierHistoryNumbers)*8
 	}
+	if len(m.KnownHistoryNumbers) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.KnownHistoryNumbers)*8)) + len(m.KnownHistoryNumbers)*8
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -8763,6 +8812,9 @@ func (m *RecoveryOrigin) SizeVT() (n int) {
 	}
 	if m.HistoryIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryIndex))
+	}
+	if len(m.KnownHistoryNumbers) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.KnownHistoryNumbers)*8)) + len(m.KnownHistoryNumbers)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12019,6 +12071,58 @@ func (m *ValidReplicas) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field EarlierHistoryNumbers", wireType)
 			}
+		case 6:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.KnownHistoryNumbers = append(m.KnownHistoryNumbers, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.KnownHistoryNumbers) == 0 {
+					m.KnownHistoryNumbers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.KnownHistoryNumbers = append(m.KnownHistoryNumbers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownHistoryNumbers", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13178,6 +13282,58 @@ func (m *RecoveryOrigin) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 9:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.KnownHistoryNumbers = append(m.KnownHistoryNumbers, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.KnownHistoryNumbers) == 0 {
+					m.KnownHistoryNumbers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.KnownHistoryNumbers = append(m.KnownHistoryNumbers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownHistoryNumbers", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -23182,6 +23338,58 @@ func (m *ValidReplicas) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field EarlierHistoryNumbers", wireType)
 			}
+		case 6:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.KnownHistoryNumbers = append(m.KnownHistoryNumbers, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.KnownHistoryNumbers) == 0 {
+					m.KnownHistoryNumbers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.KnownHistoryNumbers = append(m.KnownHistoryNumbers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownHistoryNumbers", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24338,6 +24546,58 @@ func (m *RecoveryOrigin) UnmarshalVTUnsafe(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 9:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.KnownHistoryNumbers = append(m.KnownHistoryNumbers, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.KnownHistoryNumbers) == 0 {
+					m.KnownHistoryNumbers = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.KnownHistoryNumbers = append(m.KnownHistoryNumbers, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownHistoryNumbers", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -33,6 +33,7 @@ func (x *ValidReplicas) ToMembership() *Membership {
 	return &Membership{
 		NextReplicaId: x.GetNextReplicaId(), Version: x.GetMembershipVersion(),
 		HistoryNumber: x.GetHistoryNumber(), EarlierHistoryNumbers: x.GetEarlierHistoryNumbers(),
+		Origin: &RecoveryOrigin{KnownHistoryNumbers: x.GetKnownHistoryNumbers()},
 	}
 }
 
