@@ -26,6 +26,7 @@ On three processes with 200 MB of retained log and a running writer, each rebuil
 Omitting the entries up to the last erasure would have expired the cursors that need that erasure. So the source reports the time until its own purge, and the new replica's node then purges its log up to the copy. A source whose purge is due offers nothing.
 That time is not stored, because the intervals count from a restart. A round now tells the replicas of a shard apart, or the progress of an earlier one could cover a copy.
 It costs that node the earlier log of its other shards too, up to an interval early, and one more round after the upgrade. The tests are `TestPurge_KeepsItsBoundForCopiedLog` and `TestPurger_RepeatsAPurgedErasureOnlyForANewReplica`, each with a mutation.
+On three processes with an interval of 30 s, a stopped consumer's cursor lasted over 44 s with no or two rebuilt nodes, and under 30 s with three. A node that was rolled back to `992f56b7` read the progress and went on purging.
 
 **Not fixed.** A copy that a crash or an error has interrupted is not repeated, because the replica has then started, and its log cannot grow at the front. That is a known issue with an expected failure.
 
