@@ -24,7 +24,7 @@ func addSourceFlags(command *cobra.Command, location *locationFlags) (getOptions
 	addUntilFlag(command, &options.Until)
 	set.BoolVar(&options.AcceptsUnidentifiedBackup, "accept-unidentified-backup", false,
 		"confirm that a backup without a cluster ID, from an earlier release, is of this cluster")
-	set.BoolVar(&options.DiscardsDamaged, "discard-damaged", false, "use an intact copy of a shard also if a damaged one is more recent")
+	set.BoolVar(&options.DiscardsDamaged, "discard-damaged", false, "use an intact copy of a shard also if a damaged one is more recent, and erase replicas that were trusted on copies from before an earlier recover")
 	set.BoolVar(&options.RecreatesEmpty, "recreate-empty", false, "let a shard with neither a replica nor a backup continue without its records")
 	return func() (recovery.SourceOptions, error) {
 		if *backupPath == "" && !options.Until.IsZero() {
