@@ -196,6 +196,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | backup | [An export had an expiry that no import accepts](export-beyond-year-9999.md) | current |
 | backup | [An import skipped the lines that a recovery had lost](import-across-recovery.md) | current |
 | backup | [An import resumed its first chunk after a recovery](import-first-chunk-across-recovery.md) | current |
+| backup | [An import counted a line as written that it had left out](import-repeat-hides-existing-key.md) | current |
 | backup | [An import failed at its timeout although it made progress](import-timeout-despite-progress.md) | current |
 | backup | [An imported idempotency record crashed each leader](imported-result-crash.md) | current |
 | backup | [`export X` deleted an existing `X.lock`](lock-deletes-file.md) | current |
@@ -227,7 +228,9 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | consensus | [A returning follower catches up with two system calls per entry](catch-up-in-file-order.md) | current |
 | consensus | [A comparison left a live majority without a leader](comparison-waits.md) | current |
 | consensus | [A restarted voter does not rejoin while its link to the leader is cut](cut-link-blocks-rejoin.md) | superseded by [quiet-leaders](quiet-leaders.md) |
+| consensus | [A distant node fails the probe of its client address](distant-node-fails-its-probe.md) | open |
 | consensus | [A peer whose connections kept failing prevented elections](flapping-peer-blocks-election.md) | current |
+| consensus | [Slow syncs on all nodes of an idle cluster caused elections](idle-nodes-share-no-stall.md) | open |
 | consensus | [A crash during a start discarded the marker](interrupted-start-marker.md) | current |
 | consensus | [A marker after membership changes that its replica has missed](missed-removal.md) | current |
 | consensus | [A cluster of one node waits for a node that has never voted](only-voter-waits-for-added-node.md) | superseded by [at-least-three-replicas](at-least-three-replicas.md) |
@@ -242,6 +245,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | consensus | [A snapshot waited for a peer that was known to be down](snapshot-silent-peer.md) | current |
 | consensus | [A leader that could not commit blocked a healthy majority](stalled-leader-blocks-majority.md) | current |
 | consensus | [A leader that could not serve kept its shards, and looked healthy](unfit-nodes.md) | current |
+| consensus | [A leader that received no requests kept its shards](unreachable-leader.md) | current |
 | damage | [Repairs that failed, or stalled other keys](blocked-repairs.md) | current |
 | damage | [Damage to several sectors of an unsealed frame condemns the store](damaged-frames-condemn-stores.md) | open |
 | damage | [A damaged last frame passed as a torn write](damaged-last-frame.md) | current |
@@ -272,6 +276,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | feed | [A job of small erasures stopped all cuts](erasures-stop-cuts.md) | current |
 | feed | [The feed lacked what the manual's recipes need](feed-lacks-what-recipes-need.md) | current |
 | feed | [Consumers silently missed or repeated changes](feed-misses-or-repeats-changes.md) | current |
+| feed | [A feed did not name a revoked certificate](feed-misses-revocation.md) | current |
 | feed | [Rebuilding all of a shard's nodes in turn expired a young cursor](rebuilds-expire-cursors.md) | current |
 | feed | [A consumer with a constant cost per batch fell behind without bound](slow-consumers-fall-behind.md) | current |
 | feed | [Cursors that were seconds old expired](young-cursors-expire.md) | current |
@@ -326,6 +331,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | overload | [A busy participant bypassed admission control](busy-participant.md) | current |
 | overload | [Open streams locked out other clients, and administrative messages had no charge](calls-share-by-certificate.md) | current |
 | overload | [A bulk load left its compactions to the payments](compaction-debt.md) | current |
+| overload | [A busy node's clients shed a request two seconds after an overload](credits-recover-slowly-on-a-busy-node.md) | current |
 | overload | [Requests that waited for an erasure kept their credits and memory](erasure-waiters-keep-credits.md) | current |
 | overload | [Transfers to a failed copyset start credits on healthy nodes](failed-copyset-starts-credits.md) | open |
 | overload | [A mild overload stayed at the fixed limits without credits](fixed-limit-without-credits.md) | current |
@@ -338,6 +344,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | overload | [Large transactions used up the budget for calls](large-calls-fill-the-budget.md) | current |
 | overload | [Holds that expired together slowed all writes](mass-expiry.md) | current |
 | overload | [A node whose memory for requests was full gave no credits](memory-wait-hides-overload.md) | current |
+| overload | [A slowdown at the start of a load causes refusals](new-load-counts-as-surge.md) | open |
 | overload | [One client blocked a node for all others](one-client-blocks-node.md) | current |
 | overload | [Session tables and catch-up caches were outside the memory budget](replica-memory.md) | current |
 | overload | [Two equally busy accounts made clients shed all other keys](several-hot-slots.md) | current |
@@ -392,6 +399,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | recovery | [`node set-address` let `recover` split a shard](set-address-lets-recover-split-shard.md) | current |
 | recovery | [Large replica IDs gave most shards the same successor](successors-with-large-replica-ids.md) | current |
 | recovery | [`backup --from-survivors` ignored a survivor at a new address](survivor-at-a-new-address.md) | current |
+| recovery | [Trusted copies from before a recovery gave a shard two leaders](trusted-copies-from-before-a-recovery.md) | current |
 | recovery | [`trust-disks` began no history on disks of format version 5](trusted-disks-of-format-5.md) | current |
 | recovery | [Trusted nodes advised erasing the intact nodes of other copysets](trusted-nodes-and-other-copysets.md) | current |
 | recovery | [A returning node stopped the shards of trusted stores that had been replaced](trusted-stores-that-were-replaced.md) | open |
@@ -452,6 +460,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | storage | [`replay_bytes` after an interrupted snapshot](interrupted-snapshot-replay-bytes.md) | current |
 | storage | [The log beyond its budgets](log-budget-excess.md) | current |
 | storage | [One lost write to a reused table file reverted balances on all replicas](lost-write-to-reused-table.md) | current |
+| storage | [An erased key outlasted a restart in the manifest](manifest-keeps-erased-keys.md) | current |
 | storage | [Pebble at 84,000 tables](many-tables.md) | current |
 | storage | [One shard without a majority stopped the purge of all others](purge-waits-for-other-shard.md) | current |
 | storage | [A refused start changed the data directory](refused-start-changed-log.md) | current |
@@ -462,7 +471,9 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | testing | [Three tests were loosened, and two alerts were silent without a target](loosened-tests.md) | current |
 | testing | [The gate failed now and then on unchanged code](mutation-missed-by-a-compaction.md) | current |
 | time | [An aborted start invalidated the clock leads](aborted-start-clock-leads.md) | current |
+| time | [A start without the late minority ends its TTLs early](absent-late-minority-ends-ttls.md) | open |
 | time | [The first append after a step back was lost](append-before-a-rewind.md) | current |
+| time | [One blocked `on_expiry` delayed the retries of stuck holds](blocked-record-delays-stuck-holds.md) | current |
 | time | [A confirmation of `992f56b7` may be right or wrong](confirmations-of-the-previous-release.md) | current |
 | time | [A clock that drifts behind shortened TTLs](drifting-clock-shortens-ttl.md) | superseded by [ttl-starts-at-latest-clock](ttl-starts-at-latest-clock.md) |
 | time | [TTLs ended early](early-expiry.md) | current |
@@ -472,6 +483,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | time | [A test of the first write after a rewind depended on its schedule](first-write-after-rewind.md) | current |
 | time | [Wrong clocks caused outages after they were corrected](first-write-after-step-back.md) | current |
 | time | [A hold was refunded early if its shard moved while it was an undecided part](intent-ttl-during-move.md) | current |
+| time | [A minority with late wall clocks started TTLs too early](late-minority-starts-ttls-early.md) | current |
 | time | [A late clock sample lengthened all TTLs of a shard](late-sample-delays-expiry.md) | current |
 | time | [A recovery from an earlier release's backup ended a TTL early](old-backup-has-no-expiry-delay.md) | current |
 | time | [Clocks on both sides of cluster time shortened a TTL](opposite-clocks.md) | current |
@@ -492,6 +504,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | time | [An unreadable block of the clock leads stopped every start](unreadable-clock-leads.md) | current |
 | time | [A change of voters shortened TTLs](voter-change-shortens-ttl.md) | current |
 | transactions | [A decline saw half of another transaction](decline-at-one-instant.md) | current |
+| transactions | [A decline across shards hid an overflow](decline-hides-overflow.md) | current |
 | transactions | [Due holds of one locked account made other transfers fail](due-holds-exhaust-call-budget.md) | current |
 | transactions | [Requests for one locked key failed the writes of free keys](locked-key-fills-the-window.md) | current |
 | transactions | [A stale read omitted acknowledged credits for as long as a partition lasted](stale-read-old-intent.md) | current |
