@@ -50,6 +50,20 @@ Three alternating runs on 45 nodes and 1,500 shards, all verified and without an
 
 The ranges overlap. In the two pairs that waited least, the new transfers had a p99 that was 2 and 6 ms higher. That was not traced.
 
+## The cost of all fixes from `992f56b7` to `41e4b368`
+
+Three alternating runs on 45 nodes and 1,500 shards, all verified and without an error after the warm-up. The first run of `992f56b7` waited 406 core-seconds for its host, and the others at most 19.
+
+| Load | p99 before | p99 after | Server µs before | Server µs after |
+|---|---|---|---|---|
+| `payments`, 250,000/s | 55.8, 68.1, 10.9 | 95.7, 14.7, 31.5 | 51-56 | 47-54 |
+| `transfer-hot`, 100,000/s | 44.3, 17.4, 16.5 | 21.1, 22.0, 18.9 | 147-150 | 141-151 |
+
+The p99 of `payments` varies more between runs than between the commits. That of the transfers is 2 to 5 ms higher in the two quiet pairs, and they write 6 to 7% more bytes.
+
+A series of `d439c254` just before it waited 170 to 950 core-seconds in every run, which is why it was repeated. There `payments` had a p99 of 30,000, 155 and 112 before and of 169, 112 and 20 after, and
+`transfer-hot` of 100, 228 and 101 before and of 406, 5,014 and 44 after. After the warm-up, three old measurements and one new one had errors. All were verified.
+
 ## Runs that the manual no longer lists
 
 On 45 nodes on one host, with `992f56b7`:
