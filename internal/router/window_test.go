@@ -80,22 +80,23 @@ func TestSubmit_RepeatsLockedCallsAtABoundedRate(t *testing.T) {
 	const callCount = 2000
 	runTest(t, func(t *testing.T, f fixture) {
 		var attemptCount atomic.Int64
-		unlockTime := time.Now().Add(5 * time.Second)
+		var unlockTime atomic.Pointer[time.Time]
+		unlockTime.Store(new(time.Now().Add(5 * time.Second)))
 		f.handleWrites(func(a servertest.Attempt) {
-			if attemptCount.Add(1); time.Now().Before(unlockTime) {
+			if attemptCount.Add(1); time.Now().Before(*unlockTime.Load()) {
 				a.Reply(request.NewRefusal(0, request.NewRefusalError(request.ReasonKeyLocked, "mock failure")))
 			} else {
 				a.Apply()
 			}
 		})
 		responses := f.submitWrites(1, callCount, time.Minute)
-		time.Sleep(time.Until(unlockTime) + 1500*time.Millisecond)
+		time.Sleep(time.Until(*unlockTime.Load()) + 1500*time.Millisecond)
 		require.Len(t, responses, callCount)
 		require.Less(t, attemptCount.Load(), int64(15*callCount))
 
-		unlockTime = time.Now().Add(time.Second)
+		unlockTime.Store(new(time.Now().Add(time.Second)))
 		responses = f.submitWrites(1, 1, time.Minute)
-		time.Sleep(time.Until(unlockTime) + 120*time.Millisecond)
+		time.Sleep(time.Until(*unlockTime.Load()) + 120*time.Millisecond)
 		require.Len(t, responses, 1, "finished calls add no backoff")
 	})
 }
