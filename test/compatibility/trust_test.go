@@ -21,11 +21,19 @@ import (
 	onelogv1 "github.com/dorellpay/onelog/proto/onelog/v1"
 )
 
+// getMetadataReplica returns nil if the node does not answer.
+func (c releasedCluster) getMetadataReplica(processID uint32) *nodev1.ReplicaStatus {
+	status, _ := c.GetNodeStatus(c.t.Context(), processID)
+	for _, replica := range status.GetReplicas() {
+		if replica.ShardId == keyspace.MetadataShard {
+			return replica
+		}
+	}
+	return nil
+}
+
 func (c releasedCluster) hasMetadataEpoch(processID uint32) bool {
-	status, err := c.GetNodeStatus(c.t.Context(), processID)
-	return err == nil && slices.ContainsFunc(status.Replicas, func(replica *nodev1.ReplicaStatus) bool {
-		return replica.ShardId == keyspace.MetadataShard && format.GetEpoch(replica.Term) > 0
-	})
+	return format.GetEpoch(c.getMetadataReplica(processID).GetTerm()) > 0
 }
 
 func (c releasedCluster) waitForWaitingReplicas(replicaCount int) {
@@ -123,6 +131,12 @@ func TestExternalExpectedFailure_MetadataGroupBeginsAnEpochAfterARestartDuringTr
 	c.CommandBinary = current
 	c.waitForWaitingReplicas(14)
 	c.RequireSuccess("trust-disks", "0", "--accept-data-loss")
+	// A replica that stops before it has applied an entry of the new leader needs trust-disks again, and then begins an epoch.
+	devtest.WaitUntil(t, "both replicas have applied the same log", func() bool {
+		first, second := c.getMetadataReplica(trusted[0]), c.getMetadataReplica(trusted[1])
+		return first != nil && second != nil && first.LastIndex == second.LastIndex &&
+			first.AppliedIndex == first.LastIndex && second.AppliedIndex == second.LastIndex
+	})
 
 	c.stopNodes(trusted...)
 	c.startNodes(current, trusted...)
