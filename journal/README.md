@@ -153,6 +153,7 @@ The [manual](../README.md#manual) describes the present. `go run ./tools/journal
 | performance | [Thirty minutes of the main job](thirty-minutes.md) | current |
 | performance | [Where the time goes at full size](where-the-time-goes.md) | superseded by [fleet-at-its-limits](fleet-at-its-limits.md) |
 | performance | [Where the write path's CPU goes](write-path-cpu.md) | current |
+| testing | [The promises after the bug round](check-after-the-bug-round.md) | current |
 | transactions | [What a transfer costs in the state machine, and five defects](cost-and-defects-of-intents.md) | current |
 | transactions | [The hot shard's worker, the bytes of a transfer, and TigerBeetle](hot-worker-and-transfer-bytes.md) | current |
 
