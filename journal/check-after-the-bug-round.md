@@ -89,3 +89,22 @@ No violation repeated. Two leads:
 - **An earlier report that a loaded cluster did not recover after SIGSTOP and SIGCONT of a whole copyset did not repeat,** and stays unexplained.
   There were 5 such pauses at `41e4b368` and 21 at `ff579889`, of 1 to 25 s, with up to 40,000 offered writes/s, which was an overload.
   `status --check` passed within 7.6 s after each. In the 21 pauses with probes, every shard took a write within 1 s of SIGCONT.
+
+## Upgrades and earlier formats
+
+Another independent check by a model, of the same commit, found no violation.
+
+- Four rolling upgrades from `992f56b7` had 74,157 applied requests of old and new clients, open holds, an unfinished import, feeds and an archive. Two had TLS. While the versions were mixed, nodes were rebuilt, drained and rolled back.
+  All 8 restores of the archives and all 10 of the backups matched.
+- The binary of each of the five released formats wrote a data directory, a backup and an export. All 17,120 records of each directory, and all 15,859 of each backup and export, had their values, versions and expiry times.
+- The README's first steps worked on a fresh clone.
+
+Against a running cluster of `9b471f3`, which cannot be mixed with this release, the headline of `status` says that the nodes are down. Its lines per node give the true reason. That is not fixed.
+
+## The gate
+
+Its first run failed two new tests.
+
+- `TestSubmit_RepeatsLockedCallsAtABoundedRate` had a data race on a variable of its own.
+- `TestExternalExpectedFailure_MetadataGroupBeginsAnEpochAfterARestartDuringTrustDisks` killed a trusted replica directly after `trust-disks`. One that has not reached the other's log by then has no marker, so it waits again,
+  which is the safe side. That happened in 21 of 48 runs on busy cores. The test now lets both replicas catch up first, and passed 48 of 48.
