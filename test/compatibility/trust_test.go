@@ -9,10 +9,12 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/dorellpay/onelog/internal/cluster"
+	"github.com/dorellpay/onelog/internal/consensus"
 	"github.com/dorellpay/onelog/internal/format"
 	"github.com/dorellpay/onelog/internal/keyspace"
 	"github.com/dorellpay/onelog/internal/request"
@@ -137,6 +139,8 @@ func TestExternalExpectedFailure_MetadataGroupBeginsAnEpochAfterARestartDuringTr
 		return first != nil && second != nil && first.LastIndex == second.LastIndex &&
 			first.AppliedIndex == first.LastIndex && second.AppliedIndex == second.LastIndex
 	})
+	// A worker sets the marker only in a later tick, and no status shows it.
+	time.Sleep(40 * consensus.TickInterval)
 
 	c.stopNodes(trusted...)
 	c.startNodes(current, trusted...)
