@@ -106,5 +106,6 @@ Against a running cluster of `9b471f3`, which cannot be mixed with this release,
 Its first run failed two new tests.
 
 - `TestSubmit_RepeatsLockedCallsAtABoundedRate` had a data race on a variable of its own.
-- `TestExternalExpectedFailure_MetadataGroupBeginsAnEpochAfterARestartDuringTrustDisks` killed a trusted replica directly after `trust-disks`. One that has not reached the other's log by then has no marker, so it waits again,
-  which is the safe side. That happened in 21 of 48 runs on busy cores. The test now lets both replicas catch up first, and passed 48 of 48.
+- `TestExternalExpectedFailure_MetadataGroupBeginsAnEpochAfterARestartDuringTrustDisks` killed a trusted replica directly after `trust-disks`. It sets its marker only in a tick after it has caught up, so it waits again,
+  which is the safe side. That happened in 21 of 48 runs on busy cores. I first made the test wait only for the catch-up, and an independent check by a model saw that fail in 1 of 145 runs.
+  No status field shows the marker, so the test now also waits for 2 s. It then passed 96 of 96.

@@ -30,6 +30,7 @@ cache misses on memory that the submitting cores have written. One such loop is 
 The final code had 2,141, 2,131 and 2,098 in a later series, against 559, 655 and 629 before. **That misses the target of 2,300 by 8%.** The release itself was not run in these series.
 The client then uses 11.6 of the 32 vCPUs. Its profile at that rate was not taken; on eight cores the largest parts are the locks and counters that a submitting and a delivering core share, and allocation.
 On eight busy cores the original script still saw no spread, but neither did its control with eight clients.
+On eight idle cores, `41e4b368` had no spread in three runs either, at 715,000 to 838,000 reads/s and a worker utilization of 0.87 to 0.91. Nor had its control, or `b0350c32`.
 
 The prefetches and the coarser sum gain about 3% together, and were not measured apart. Several connections to one leader were not built: they would multiply the connections of 2,000 clients, or need a rule for when to open them.
 
